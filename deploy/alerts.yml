@@ -13,6 +13,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Zone {{ $labels.zone }} has volumes without a usable replica.
+      - alert: BulkheadSnapshotsUnavailable
+        expr: max by (zone) (bulkhead_zone_volumes_with_unhealthy_snapshots{health="unavailable"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Zone {{ $labels.zone }} has snapshots that no running member holds intact.
       - alert: BulkheadAgentStalled
         expr: bulkhead_agent_longest_stall_seconds > 30
         labels: {severity: page}

@@ -55,6 +55,16 @@ tests:
           - {labels: '{alertname="BulkheadAgentDown",instance="hung"}', value: 1}
           - {labels: '{alertname="BulkheadApiDown"}', value: 1}
 
+  - name: snapshots
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_zone_volumes_with_unhealthy_snapshots{zone="a",health="unavailable"}', values: 1x10}
+      - {series: 'bulkhead_zone_volumes_with_unhealthy_snapshots{zone="b",health="degraded"}', values: 1x10}
+    promql_expr_test:
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="BulkheadSnapshotsUnavailable",zone="a"}', value: 1}]
+
   - name: kept copies
     interval: 1m
     input_series:

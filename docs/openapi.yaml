@@ -1126,7 +1126,10 @@ components:
             additionalProperties: false
             required: [kind]
             properties:
-              kind: {type: string, examples: [detach, resize, promote]}
+              kind: {type: string, examples: [detach, resize, promote, snapshot, revert]}
+              is_waiting:
+                description: Whether a revert waits for a member to get the snapshot or the space
+                type: boolean
               size_bytes: *count
         revision:
           description: Changes with every applied call. Null while the controller is an earlier release

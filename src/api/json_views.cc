@@ -76,6 +76,9 @@ JsonView render_operation(const pb::VolumeOperation& operation) {
   if (operation.has_resize()) {
     return {{"kind", "resize"}, {"size_bytes", operation.resize().size_bytes()}};
   }
+  if (operation.has_revert())
+    return {{"kind", "revert"}, {"is_waiting", operation.revert().is_refused()}};
+  if (operation.has_snapshot()) return {{"kind", "snapshot"}};
   if (operation.has_promotion()) return {{"kind", "promote"}};
   return {{"kind", operation.has_fence() ? "detach" : "unknown"}};
 }
@@ -305,12 +308,15 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
            })}};
 }
 
-JsonView render_stop_forecast(const std::string& zone, const pb::StopForecast& forecast) {
+JsonView render_stop_forecast(const std::string& zone, const pb::StopForecast& forecast,
+                              const pb::ZoneStatus& status) {
+  const auto render_id = [&](std::uint64_t id) { return format_volume_id(zone, VolumeId(id)); };
   const auto& names = forecast.server_names();
   const bool is_bounded = forecast.unavailable_count() == 0 && forecast.no_target_count() == 0;
   return {{"zone", zone},
           {"servers", std::vector<std::string>(names.begin(), names.end())},
-          {"may_stop", is_bounded && forecast.long_stall_count() == 0},
+          {"may_stop", is_bounded && forecast.long_stall_count() == 0 &&
+                           status.last_snapshot_volume_ids().empty()},
           {"expected_stall_seconds",
            is_bounded ? JsonView(forecast.expected_stall_seconds()) : JsonView()},
           {"pair_count", forecast.pair_count()},
@@ -318,9 +324,8 @@ JsonView render_stop_forecast(const std::string& zone, const pb::StopForecast& f
           {"long_stall_count", forecast.long_stall_count()},
           {"no_target_count", forecast.no_target_count()},
           {"unavailable_count", forecast.unavailable_count()},
-          {"unavailable_volume_ids",
-           render_array(forecast.unavailable_volume_ids(),
-                        [&](std::uint64_t id) { return format_volume_id(zone, VolumeId(id)); })}};
+          {"unavailable_volume_ids", render_array(forecast.unavailable_volume_ids(), render_id)},
+          {"last_snapshot_volume_ids", render_array(status.last_snapshot_volume_ids(), render_id)}};
 }
 
 JsonView render_zone_summary(const pb::ZoneStatus& status) {
@@ -348,6 +353,8 @@ JsonView render_zone_summary(const pb::ZoneStatus& status) {
           {"degraded_count", status.degraded_count()},
           {"stalled_count", status.stalled_count()},
           {"unavailable_count", status.unavailable_count()},
+          {"degraded_snapshot_volume_count", status.degraded_snapshot_volume_count()},
+          {"unavailable_snapshot_volume_count", status.unavailable_snapshot_volume_count()},
           {"feature_level", to_number(to_feature_level(status.feature_level()))},
           {"notices", notices}};
 }

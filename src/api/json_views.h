@@ -42,7 +42,8 @@ JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume);
 JsonView render_kept_copies(const pb::Volume& volume);
 JsonView render_recovery_entry(const std::string& zone, const pb::RecoveryEntry& entry);
 JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatus& status);
-JsonView render_stop_forecast(const std::string& zone, const pb::StopForecast& forecast);
+JsonView render_stop_forecast(const std::string& zone, const pb::StopForecast& forecast,
+                              const pb::ZoneStatus& status);
 JsonView render_zone_summary(const pb::ZoneStatus& status);
 JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& status);
 JsonView render_claims(const TokenClaims& claims);

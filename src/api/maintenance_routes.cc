@@ -38,6 +38,19 @@ Status set_server_mode(const CallPointer& call) {
   return {};
 }
 
+// Only the controller knows where the snapshots are.
+void respond_with_stop_forecast(const CallPointer& call, ZoneClient* zone,
+                                const pb::StopForecast& forecast) {
+  pb::ControllerRequest request = call->make_controller_request();
+  *request.mutable_list_nodes()->mutable_stopping_server_names() = forecast.server_names();
+  zone->call_controller(
+      std::move(request), call->make_short_ticket(),
+      forward_errors(
+          call, [zone, forecast](const CallPointer& call, const pb::ControllerReply& reply) {
+            call->respond(render_stop_forecast(zone->get_name(), forecast, reply.zone_status()));
+          }));
+}
+
 Status show_stop_forecast(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
   pb::PlacementRequest request;
@@ -45,7 +58,7 @@ Status show_stop_forecast(const CallPointer& call) {
   zone->call_placement(
       std::move(request), call->make_short_ticket(),
       forward_errors(call, [zone](const CallPointer& call, const pb::PlacementReply& reply) {
-        call->respond(render_stop_forecast(zone->get_name(), reply.stop_forecast()));
+        respond_with_stop_forecast(call, zone, reply.stop_forecast());
       }));
   return {};
 }

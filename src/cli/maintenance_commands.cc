@@ -191,6 +191,13 @@ Status check_stop(const CliSession& session) {
                       "list --unhealthy` shows no volume. --json lists all that are affected.",
                       selection.get_label(), ids.front().get<std::string>());
   }
+  if (const json ids = forecast.value("last_snapshot_volume_ids", json::array()); !ids.empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "without {0}, a snapshot of volume {1} would have no live copy\nWait until "
+                      "`bulkhead snapshot list {1}` shows it as healthy. --json lists all volumes "
+                      "that are affected.",
+                      selection.get_label(), ids.front().get<std::string>());
+  }
   if (forecast.at("no_target_count") != 0) {
     return make_error(StatusCode::kFailedPrecondition,
                       "some writers would wait until {} returns\nResume recovery or raise its "

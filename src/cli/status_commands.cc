@@ -65,6 +65,10 @@ std::string format_next_steps(const json& zone) {
     text += fmt::format(
         "Zone {0} has unhealthy volumes:  bulkhead volume list --zone {0} --unhealthy\n", name);
   }
+  if (const auto count = summary.value("degraded_snapshot_volume_count", 0U); count != 0) {
+    text += fmt::format("Zone {} is fetching snapshots of {}: keep the disks of stopped servers\n",
+                        name, format_count(count, "volume"));
+  }
   return text;
 }
 

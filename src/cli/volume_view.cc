@@ -284,6 +284,15 @@ std::string format_explanation(const json& explanation) {
   } else if (const json& entry = explanation.at("recovery"); !entry.is_null()) {
     text += format_recovery(entry);
   }
+  if (std::ranges::any_of(
+          volume.value("pending_operations", json::array()),
+          [](const json& operation) { return operation.value("is_waiting", false); })) {
+    text +=
+        "Its revert waits until both members have the snapshot and the space, and so does an "
+        "attach.\nIf `bulkhead snapshot list` shows the snapshot as healthy, delete other "
+        "snapshots "
+        "or volumes.\nDeleting the snapshot cancels the revert.\n";
+  }
   return text + format_kept_copies(volume, explanation.value("kept_copies", json::array()));
 }
 

@@ -8,6 +8,7 @@
 #include "controller/kept_copies.h"
 #include "controller/migration_rules.h"
 #include "controller/rebuild_rules.h"
+#include "controller/revert_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/snapshot_rules.h"
 #include "controller/volume_queries.h"
@@ -122,6 +123,7 @@ void AdminService::handle_call(const AdminCallPointer& call) {
       break;
     case Request::kListNodes:
       *reply.mutable_zone_status() = describe_zone(zone_);
+      add_last_snapshot_volumes(zone_, request.list_nodes(), *reply.mutable_zone_status());
       break;
     default:
       return call->send_reply(absl::UnimplementedError("the controller does not know the request"));
@@ -289,7 +291,7 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
     return wait_for_operation(call, id, pb::VolumeOperation::kFence,
                               [this, call] { change_volume(call); });
   }
-  if (Status status = check_segmented_revert(zone_, current, request.change_snapshot());
+  if (Status status = prepare_segmented_revert(zone_, **planned, request.change_snapshot());
       !status.ok()) {
     return reply_after_confirmation(call, status);
   }
@@ -384,6 +386,7 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
   if (request.has_detach_volume() || request.attach_volume().is_migration()) {
     wait_for_operation(call, id, pb::VolumeOperation::kFence, std::move(send));
   } else if (request.has_change_snapshot()) {
+    if (has_committed) snapshots_.permit_refusal(request, id);
     snapshots_.wait_for_outcome(call, id, [this, call](const Status& outcome) {
       outcome.ok() ? reply_with_snapshots(call) : reply_after_confirmation(call, outcome);
     });
@@ -564,9 +567,10 @@ void AdminService::remove_server(const AdminCallPointer& call) {
                          removal.server_name(), replica_count));
   }
   const std::uint64_t unavailable_count = describe_zone(zone_).unavailable_count();
+  const SnapshotHealth snapshot_health = summarize_snapshot_health(zone_);
   for (const NodeId id : ids) {
     const std::string reason =
-        explain_retention(zone_, zone_.nodes.get_node(id), unavailable_count);
+        explain_retention(zone_, zone_.nodes.get_node(id), unavailable_count, snapshot_health);
     if (reason.empty() || removal.is_forced()) continue;
     return reply_after_confirmation(
         call,

@@ -129,6 +129,13 @@ Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::Volume
                       "delete the volume",
                       record->name());
   }
+  if (record == nullptr || record->is_deleted()) return holder->get_id();
+  if (const auto* snapshot = find_last_snapshot_copy(zone, *record, {holder->get_id()})) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "server {} has the last copy of snapshot {} of volume {}: wait until the "
+                      "members have fetched it, or delete the snapshot",
+                      selector.server_name(), snapshot->label().name(), record->name());
+  }
   return holder->get_id();
 }
 

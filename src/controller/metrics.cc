@@ -13,6 +13,12 @@ void collect_zone_metrics(const pb::ZoneStatus& zone, MetricSet& metrics) {
                                       {"unavailable", zone.unavailable_count()}}) {
     metrics.add_gauge("zone_volumes", "The zone's volumes.", count, {{"health", health}});
   }
+  for (const auto& [health, count] : {std::pair{"degraded", zone.degraded_snapshot_volume_count()},
+                                      {"unavailable", zone.unavailable_snapshot_volume_count()}}) {
+    metrics.add_gauge("zone_volumes_with_unhealthy_snapshots",
+                      "Volumes with a snapshot that a member lacks, by their worst snapshot.",
+                      count, {{"health", health}});
+  }
   metrics.add_gauge("zone_stalled_volumes", "Volumes whose client reports a waiting request.",
                     zone.stalled_count());
   std::map<std::string_view, bool> is_up_by_server;

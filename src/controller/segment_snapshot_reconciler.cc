@@ -16,8 +16,9 @@ constexpr int kMaxClientCutDoublingCount = 6;
 }  // namespace
 
 SegmentSnapshotReconciler::SegmentSnapshotReconciler(Runtime& runtime, ZoneState& zone,
-                                                     ConfigManager& configs)
-    : runtime_(runtime), zone_(zone), configs_(configs) {
+                                                     ConfigManager& configs,
+                                                     const RevertRetrier& reverts)
+    : runtime_(runtime), zone_(zone), configs_(configs), reverts_(reverts) {
   configs.add_observer(scope_.wrap([this](const pb::VolumeRecord& record) {
     if (record.has_layout() && record.has_snapshots()) schedule_volume(get_owner_id(record));
   }));
@@ -46,7 +47,8 @@ void SegmentSnapshotReconciler::reconcile_volume(VolumeId id) {
     record.mutable_snapshots()->mutable_pending_label()->set_created_unix_seconds(
         std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
   }
-  if (decide_snapshot_operations(record, zone_, update_client_wait(*current)))
+  if (decide_snapshot_operations(record, zone_, update_client_wait(*current),
+                                 reverts_.get_policy(id)))
     configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "controller/config_manager.h"
+#include "controller/revert_retrier.h"
 
 namespace bulkhead {
 
@@ -10,7 +11,8 @@ namespace bulkhead {
 // client that does not cut. The records are its only durable state.
 class SegmentSnapshotReconciler {
  public:
-  SegmentSnapshotReconciler(Runtime& runtime, ZoneState& zone, ConfigManager& configs);
+  SegmentSnapshotReconciler(Runtime& runtime, ZoneState& zone, ConfigManager& configs,
+                            const RevertRetrier& reverts);
 
   // Call when a report or the record of one of the volume's segments has changed.
   void schedule_volume(VolumeId id);
@@ -34,6 +36,7 @@ class SegmentSnapshotReconciler {
   Runtime& runtime_;
   ZoneState& zone_;
   ConfigManager& configs_;
+  const RevertRetrier& reverts_;
   absl::btree_set<VolumeId> scheduled_ids_;
   std::map<VolumeId, ClientWait> client_waits_;
   CallbackScope scope_;

@@ -55,11 +55,10 @@ std::optional<pb::SegmentOutcome> find_reported_outcome(const pb::VolumeRecord& 
     return std::nullopt;
   pb::SegmentOutcome outcome;
   if (const auto* revert = find_operation(segment, pb::VolumeOperation::kRevert)) {
-    if (primary->progress().last_revert_number() != revert->number() ||
-        mirror->progress().last_revert_number() != revert->number())
-      return std::nullopt;
+    const std::optional<pb::SnapshotRefusal> refusal = find_revert_refusal(segment, table);
+    if (!refusal) return std::nullopt;
     outcome.set_operation_id(revert->number());
-    outcome.set_refusal(primary->progress().revert_refusal());
+    outcome.set_refusal(*refusal);
     return outcome;
   }
   const std::uint64_t id = get_pending_snapshot_id(segment);
@@ -131,24 +130,21 @@ bool decide_snapshot(pb::VolumeRecord& volume, const VolumeTable& table, bool is
   return true;
 }
 
-bool decide_revert(pb::VolumeRecord& volume, const VolumeTable& table) {
+bool decide_revert(pb::VolumeRecord& volume, const VolumeTable& table, RefusalPolicy policy) {
   const pb::VolumeOperation* revert = find_operation(volume, pb::VolumeOperation::kRevert);
   if (revert == nullptr) return false;
   const Outcomes outcomes = list_outcomes(table, volume, revert->number());
   if (outcomes.size() < count_segments(volume.layout())) return false;
-  pb::SnapshotCatalog& catalog = *volume.mutable_snapshots();
-  catalog.set_last_revert_refusal(find_refusal(outcomes));
-  catalog.set_reverted_fingerprint(catalog.pending_revert_fingerprint());
-  const bool is_unchanged = std::ranges::all_of(outcomes, [](const pb::SegmentOutcome* outcome) {
-    return outcome->refusal() != pb::SNAPSHOT_NOT_REFUSED;
-  });
-  if (catalog.last_revert_refusal() == pb::SNAPSHOT_NOT_REFUSED ||
-      (is_unchanged && catalog.was_whole_before_revert())) {
-    volume.mutable_attributes()->clear_partly_reverted_snapshot();
+  const auto has_outcome = [&](pb::SnapshotRefusal refusal) {
+    return std::ranges::count(outcomes, refusal, &pb::SegmentOutcome::refusal) > 0;
+  };
+  RevertOutcome outcome{.may_have_changed_data = has_outcome(pb::SNAPSHOT_NOT_REFUSED)};
+  // The last one that occurs counts.
+  for (const auto refusal :
+       {pb::SNAPSHOT_CHECK_PASSED, pb::SNAPSHOT_NO_SPACE, pb::SNAPSHOT_NOT_HELD}) {
+    if (has_outcome(refusal)) outcome.refusal = refusal;
   }
-  catalog.clear_was_whole_before_revert();
-  remove_operation(volume, pb::VolumeOperation::kRevert);
-  return true;
+  return apply_revert_outcome(volume, outcome, policy);
 }
 
 // After a loss of etcd. A label proves that the snapshot was committed, and so is consistent. A
@@ -240,8 +236,9 @@ bool apply_segment_reports(pb::VolumeRecord& segment, const SnapshotTable& table
 }
 
 bool decide_snapshot_operations(pb::VolumeRecord& volume, const ZoneState& zone,
-                                bool is_client_overdue) {
-  const bool is_changed = recover_snapshots(volume, zone) || decide_revert(volume, zone.volumes) ||
+                                bool is_client_overdue, RefusalPolicy policy) {
+  const bool is_changed = recover_snapshots(volume, zone) ||
+                          decide_revert(volume, zone.volumes, policy) ||
                           decide_snapshot(volume, zone.volumes, is_client_overdue);
   if (is_changed) volume.mutable_snapshots()->set_volume_version(volume.version() + 1);
   return is_changed;

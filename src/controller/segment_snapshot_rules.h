@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/revert_rules.h"
 #include "controller/zone_state.h"
 
 // Snapshots and reverts of a segmented volume, as a two-phase commit: each segment records what its
@@ -16,7 +17,7 @@ void copy_snapshot_state(const pb::VolumeRecord& source, const pb::VolumeRecord&
 bool apply_segment_reports(pb::VolumeRecord& segment, const SnapshotTable& table);
 // `volume` must have been propagated.
 bool decide_snapshot_operations(pb::VolumeRecord& volume, const ZoneState& zone,
-                                bool is_client_overdue);
+                                bool is_client_overdue, RefusalPolicy policy);
 
 // The number of segments that have recorded an outcome of the volume's pending snapshot.
 std::size_t count_snapshot_outcomes(const VolumeTable& table, const pb::VolumeRecord& volume);

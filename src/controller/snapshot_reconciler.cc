@@ -13,12 +13,17 @@ constexpr Duration kSnapshotPollInterval = std::chrono::milliseconds(10);
 // Leaves time for the error to reach the caller before its own timeout.
 constexpr Duration kSnapshotReplyMargin = std::chrono::milliseconds(100);
 
+bool is_revert_request(const pb::ControllerRequest& request) {
+  return request.change_snapshot().action() == pb::ChangeSnapshot::REVERT;
+}
+
 }  // namespace
 
 SnapshotReconciler::SnapshotReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes,
                                        ConfigManager& configs,
                                        std::function<std::string()> draw_secret)
     : runtime_(runtime), zone_(zone), configs_(configs), draw_secret_(std::move(draw_secret)) {
+  zone.snapshots.load_pairs(zone.volumes);
   // A node's plan accompanies the volume's config.
   zone.snapshots.set_observer(scope_.wrap([this, &nodes](NodeId node_id, VolumeId id) {
     nodes.get_channel(node_id).push_config(id);
@@ -26,6 +31,7 @@ SnapshotReconciler::SnapshotReconciler(Runtime& runtime, ZoneState& zone, NodeSe
   }));
   configs.add_observer(scope_.wrap([this, &nodes](const pb::VolumeRecord& record) {
     const VolumeId id(record.volume_id());
+    zone_.snapshots.update_pair(id);
     zone_.snapshot_usages.update_pair(id);
     for (const auto& [node_id, report] : zone_.snapshots.get_reports(id)) {
       nodes.get_channel(node_id).push_config(id);
@@ -56,8 +62,16 @@ void SnapshotReconciler::reconcile_volume(VolumeId id) {
     record.mutable_snapshots()->mutable_pending_label()->set_created_unix_seconds(
         std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
   }
-  if (apply_snapshot_reports(record, zone_.snapshots, draw_secret_))
+  const std::optional<pb::SnapshotRefusal> refusal = find_revert_refusal(record, zone_.snapshots);
+  if ((refusal && apply_revert_outcome(record, {.refusal = *refusal}, reverts_.get_policy(id))) ||
+      apply_snapshot_reports(record, zone_.snapshots, draw_secret_))
     configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});
+}
+
+void SnapshotReconciler::permit_refusal(const pb::ControllerRequest& request, VolumeId id) {
+  const pb::VolumeRecord& record = *zone_.volumes.find(id);
+  if (is_revert_request(request) && !check_no_revert(record).ok() && !is_revert_refused(record))
+    reverts_.set_policy(id, RefusalPolicy::kFail);
 }
 
 void SnapshotReconciler::wait_for_outcome(const AdminCallPointer& call, VolumeId id,
@@ -76,8 +90,19 @@ void SnapshotReconciler::wait_for_outcome(const AdminCallPointer& call, VolumeId
            zone_.nodes.get_node(NodeId(pair->primary_node_id())).liveness == Liveness::kDown ||
            zone_.nodes.get_node(NodeId(pair->mirror_node_id())).liveness == Liveness::kDown;
   };
+  if (is_revert_request(request) && is_revert_refused(*record))
+    return completion(add_reason(check_no_revert(*record), pb::Error::OPERATION_PENDING));
   if (call->get_remaining_time() < kSnapshotReplyMargin ||
       std::ranges::any_of(list_pairs(zone_.volumes, *record), is_blocked)) {
+    // The reply promises the revert, so no commit that lets it fail may be in flight or follow.
+    if (is_revert_request(request)) {
+      reverts_.set_policy(id, RefusalPolicy::kRetry);
+      if (configs_.is_changing(id)) {
+        return configs_.run_when_idle(id, scope_.wrap([this, call, id, completion] {
+          wait_for_outcome(call, id, completion);
+        }));
+      }
+    }
     return completion(add_reason(make_error(StatusCode::kUnavailable,
                                             "the change of volume {} is recorded, and completes "
                                             "when both of its replicas have confirmed it",
@@ -110,6 +135,7 @@ std::optional<Status> SnapshotReconciler::find_outcome(const pb::ControllerReque
   } else if (catalog.reverted_fingerprint() == compute_request_fingerprint(request)) {
     refusal = catalog.last_revert_refusal();
     if (refusal == pb::SNAPSHOT_NOT_REFUSED) return Status();
+    // An earlier revert has left the mixture.
     if (const Status status = check_not_partly_reverted(record); !status.ok()) {
       return make_error(status.code(), "a server lacks {}, so {}",
                         refusal == pb::SNAPSHOT_NO_SPACE ? "the space" : "the snapshot",

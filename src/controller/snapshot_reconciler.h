@@ -15,6 +15,9 @@ class SnapshotReconciler {
   SnapshotReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes, ConfigManager& configs,
                      std::function<std::string()> draw_secret);
 
+  // Call when `request` itself has committed its change. Until wait_for_outcome() reports a revert
+  // as pending, the members' refusal then fails the call.
+  void permit_refusal(const pb::ControllerRequest& request, VolumeId id);
   // For a committed ChangeSnapshot, or the create of a clone. Any other create completes at once.
   void wait_for_outcome(const AdminCallPointer& call, VolumeId id, const Completion& completion);
 
@@ -29,7 +32,8 @@ class SnapshotReconciler {
   ZoneState& zone_;
   ConfigManager& configs_;
   std::function<std::string()> draw_secret_;
-  SegmentSnapshotReconciler segmented_volumes_{runtime_, zone_, configs_};
+  RevertRetrier reverts_{runtime_, zone_, configs_};
+  SegmentSnapshotReconciler segmented_volumes_{runtime_, zone_, configs_, reverts_};
   absl::btree_set<VolumeId> scheduled_ids_;
   CallbackScope scope_;
 };

@@ -2,6 +2,7 @@
 
 #include "common/names.h"
 #include "common/units.h"
+#include "controller/revert_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/segment_snapshot_rules.h"
 #include "controller/volume_rules.h"
@@ -67,9 +68,11 @@ Status apply_snapshot_delete(pb::VolumeRecord& record, const std::string& name) 
     return {};
   }
   const pb::SnapshotPlan::Entry* entry = find_snapshot(record, name);
+  const bool cancels_revert = name == get_revert_snapshot_name(record);
   // A loss of etcd may have left this name without its snapshot.
-  if (record.attributes().partly_reverted_snapshot() == name) {
-    record.mutable_attributes()->clear_partly_reverted_snapshot();
+  if (cancels_revert || record.attributes().partly_reverted_snapshot() == name) {
+    if (cancels_revert) remove_operation(record, pb::VolumeOperation::kRevert);
+    if (record.has_attributes()) record.mutable_attributes()->clear_partly_reverted_snapshot();
     if (entry == nullptr) return {};
   }
   if (entry == nullptr) return make_missing_snapshot_error(record, name);
@@ -80,47 +83,11 @@ Status apply_snapshot_delete(pb::VolumeRecord& record, const std::string& name) 
   return {};
 }
 
-Status apply_snapshot_revert(pb::VolumeRecord& record, const pb::ControllerRequest& request) {
-  const pb::SnapshotPlan::Entry* entry = find_snapshot(record, request.change_snapshot().name());
-  if (entry == nullptr)
-    return make_missing_snapshot_error(record, request.change_snapshot().name());
-  if (!record.attachment_secret().empty()) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "volume {} is attached to host {}: detach it first", record.name(),
-                      record.attached_host());
-  }
-  if (!record.operations().empty()) {
-    return make_error(StatusCode::kUnavailable, "volume {} has a pending operation: retry",
-                      record.name());
-  }
-  pb::VolumeOperation& operation = start_operation(record, pb::VolumeOperation::kRevert);
-  operation.set_number(record.version() + 1);  // As in start_snapshot().
-  operation.mutable_revert()->set_snapshot_id(entry->snapshot_id());
-  operation.mutable_revert()->set_cut_id(entry->cut_id());
-  record.mutable_snapshots()->set_pending_revert_fingerprint(compute_request_fingerprint(request));
-  // It stays so if a promotion withdraws the operation.
-  record.mutable_snapshots()->set_last_revert_refusal(pb::SNAPSHOT_NOT_HELD);
-  record.mutable_snapshots()->clear_reverted_fingerprint();
-  if (!record.has_layout()) return {};
-  record.mutable_snapshots()->set_was_whole_before_revert(check_not_partly_reverted(record).ok());
-  record.mutable_attributes()->set_partly_reverted_snapshot(entry->label().name());
-  return {};
-}
-
 bool finish_snapshot_operations(pb::VolumeRecord& record, const SnapshotTable& table,
                                 absl::FunctionRef<std::string()> draw_secret) {
   const auto [primary, mirror] = get_member_reports(table, record);
   if (primary->member_epoch() != record.epoch() || mirror->member_epoch() != record.epoch())
     return false;
-  if (const auto* revert = find_operation(record, pb::VolumeOperation::kRevert);
-      revert != nullptr && primary->progress().last_revert_number() == revert->number() &&
-      mirror->progress().last_revert_number() == revert->number()) {
-    pb::SnapshotCatalog& catalog = *record.mutable_snapshots();
-    catalog.set_last_revert_refusal(primary->progress().revert_refusal());
-    catalog.set_reverted_fingerprint(catalog.pending_revert_fingerprint());
-    remove_operation(record, pb::VolumeOperation::kRevert);
-    return true;
-  }
   const std::uint64_t id = get_pending_snapshot_id(record);
   if (id == 0 || primary->progress().last_snapshot_id() < id ||
       mirror->progress().last_snapshot_id() < id)
@@ -146,11 +113,13 @@ std::uint32_t count_cut_copies(const ZoneState& zone, const pb::VolumeRecord& re
                                const pb::SnapshotPlan::Entry& entry, bool includes_damaged) {
   std::uint32_t count = 0;
   for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
-    const pb::HeldSnapshot& held = get_held_snapshot(
-        zone.snapshots.get_report(VolumeId(record.volume_id()), node_id), entry.snapshot_id());
+    const pb::SnapshotReport& report =
+        zone.snapshots.get_report(VolumeId(record.volume_id()), node_id);
     const NodeState* node = zone.nodes.find(node_id);
-    if (node != nullptr && node->is_up() && held.cut_id() == entry.cut_id() && held.has_label() &&
-        !held.is_partial() && (includes_damaged || !held.is_damaged())) {
+    if (node != nullptr && node->is_up() &&
+        get_held_snapshot(report, entry.snapshot_id()).has_label() &&
+        get_cut_quality(report, entry) >=
+            (includes_damaged ? CutQuality::kDamaged : CutQuality::kIntact)) {
       ++count;
     }
   }
@@ -229,10 +198,14 @@ pb::VolumeOperation::Snapshot& start_snapshot(pb::VolumeRecord& record) {
   return snapshot;
 }
 
+std::string format_recovered_name(std::uint64_t snapshot_id) {
+  return fmt::format("recovered-{}", snapshot_id);
+}
+
 void add_snapshot_entry(pb::VolumeRecord& record, std::uint64_t id, std::uint64_t cut_id,
                         pb::SnapshotLabel label) {
   const auto rename_label = [](pb::SnapshotLabel& renamed, std::uint64_t snapshot_id) {
-    renamed.set_name(fmt::format("recovered-{}", snapshot_id));
+    renamed.set_name(format_recovered_name(snapshot_id));
   };
   if (label.name().empty() || label.name() == record.snapshots().pending_label().name())
     rename_label(label, id);
@@ -283,13 +256,6 @@ Status make_missing_snapshot_error(const pb::VolumeRecord& record, const std::st
   return make_error(StatusCode::kNotFound, "volume {} has no snapshot {}", record.name(), name);
 }
 
-Status check_no_revert(const pb::VolumeRecord& record) {
-  if (find_operation(record, pb::VolumeOperation::kRevert) == nullptr) return {};
-  return make_error(StatusCode::kUnavailable,
-                    "volume {} is being reverted, which needs both of its replicas: retry",
-                    record.name());
-}
-
 void cancel_snapshot(pb::VolumeRecord& record) {
   if (record.has_snapshots()) record.mutable_snapshots()->clear_pending_label();
   remove_operation(record, pb::VolumeOperation::kSnapshot);
@@ -299,7 +265,11 @@ Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerReque
                              const std::string& new_secret) {
   const pb::ChangeSnapshot& change = request.change_snapshot();
   BULKHEAD_RETURN_IF_ERROR(check_name("snapshot name", change.name()));
-  BULKHEAD_RETURN_IF_ERROR(check_no_revert(record));
+  // A revert may wait for the space that another snapshot holds.
+  if (change.action() != pb::ChangeSnapshot::DELETE ||
+      (change.name() == get_revert_snapshot_name(record) && !is_revert_refused(record))) {
+    BULKHEAD_RETURN_IF_ERROR(check_no_revert(record));
+  }
   if (record.has_layout()) record.mutable_snapshots()->set_volume_version(record.version() + 1);
   switch (change.action()) {
     case pb::ChangeSnapshot::CREATE:
@@ -307,7 +277,7 @@ Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerReque
     case pb::ChangeSnapshot::DELETE:
       return apply_snapshot_delete(record, change.name());
     case pb::ChangeSnapshot::REVERT:
-      return apply_snapshot_revert(record, request);
+      return start_revert(record, request);
     default:
       return absl::UnimplementedError("the controller does not know the snapshot action");
   }
@@ -333,17 +303,6 @@ bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table
     }
   }
   return is_changed;
-}
-
-Status check_segmented_revert(const ZoneState& zone, const pb::VolumeRecord& volume,
-                              const pb::ChangeSnapshot& change) {
-  const pb::SnapshotPlan::Entry* entry = find_snapshot(volume, change.name());
-  if (!volume.has_layout() || change.action() != pb::ChangeSnapshot::REVERT || entry == nullptr ||
-      count_snapshot_copies(zone, volume, *entry) == 2)
-    return {};
-  return make_error(StatusCode::kAborted,
-                    "snapshot {} is degraded: repeat the request once it has two copies",
-                    change.name());
 }
 
 pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,

@@ -29,13 +29,10 @@ const pb::HeldSnapshot& get_held_snapshot(const pb::SnapshotReport& report, std:
 std::uint32_t count_snapshot_copies(const ZoneState& zone, const pb::VolumeRecord& volume,
                                     const pb::SnapshotPlan::Entry& entry,
                                     bool includes_damaged = false);
-// Refuses a revert that some of the volume's segments could not follow.
-Status check_segmented_revert(const ZoneState& zone, const pb::VolumeRecord& volume,
-                              const pb::ChangeSnapshot& change);
-// Fails while a revert is pending.
-Status check_no_revert(const pb::VolumeRecord& record);
 
 pb::VolumeOperation::Snapshot& start_snapshot(pb::VolumeRecord& record);
+// For a snapshot whose own name is unknown or taken, after a loss of etcd.
+std::string format_recovered_name(std::uint64_t snapshot_id);
 void add_snapshot_entry(pb::VolumeRecord& record, std::uint64_t id, std::uint64_t cut_id,
                         pb::SnapshotLabel label);
 // Withdraws the pending snapshot, if there is one.
@@ -43,8 +40,8 @@ void cancel_snapshot(pb::VolumeRecord& record);
 
 Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerRequest& request,
                              const std::string& new_secret);
-// Ends the operations whose outcome both members report, and lists the snapshots that etcd has
-// lost. Returns whether `record` has changed.
+// Ends the pending snapshot once both members report its outcome, and lists the snapshots that etcd
+// has lost. Returns whether `record` has changed.
 bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table,
                             absl::FunctionRef<std::string()> draw_secret);
 

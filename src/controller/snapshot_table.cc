@@ -15,6 +15,7 @@ void SnapshotTable::apply_heartbeat(NodeId node_id, const pb::Heartbeat& heartbe
     ids_by_node_[node_id].insert(id);
     count_origin(node_id, std::exchange(reports_[id][node_id], report), -1);
     count_origin(node_id, report, 1);
+    update_pair(id);
     if (observer_) observer_(node_id, id);
   }
 }
@@ -49,6 +50,7 @@ void SnapshotTable::erase_report(VolumeId id, NodeId node_id) {
   count_origin(node_id, reports.at(node_id), -1);
   reports.erase(node_id);
   if (reports.empty()) reports_.erase(id);
+  update_pair(id);
 }
 
 }  // namespace bulkhead

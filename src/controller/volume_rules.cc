@@ -9,6 +9,7 @@
 #include "controller/fingerprint.h"
 #include "controller/migration_rules.h"
 #include "controller/restore_rules.h"
+#include "controller/revert_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/segment_snapshot_rules.h"
 #include "controller/snapshot_rules.h"

@@ -25,13 +25,14 @@ bool has_released_name(const pb::VolumeRecord& record) {
 // True for a failover, which then touches none of the large indexes.
 bool have_same_index_keys(const pb::VolumeRecord& left, const pb::VolumeRecord& right) {
   const auto get_keys = [](const pb::VolumeRecord& record) {
-    return std::tuple(
-        std::minmax({record.primary_node_id(), record.mirror_node_id()}),
-        std::string_view(record.tenant()), std::string_view(record.name()),
-        get_reserved_size(record), record.create_fingerprint(), record.is_unconfirmed(),
-        record.retained_node_id(), record.operations().empty(), get_volume_size(record),
-        record.planned_segments().empty(), record.attributes().deleted_unix_microseconds(),
-        has_released_name(record) ? record.change_count() : 0);
+    return std::tuple(std::minmax({record.primary_node_id(), record.mirror_node_id()}),
+                      std::string_view(record.tenant()), std::string_view(record.name()),
+                      get_reserved_size(record), record.create_fingerprint(),
+                      record.is_unconfirmed(), record.retained_node_id(),
+                      record.operations().empty(), record.snapshots().entries().empty(),
+                      get_volume_size(record), record.planned_segments().empty(),
+                      record.attributes().deleted_unix_microseconds(),
+                      has_released_name(record) ? record.change_count() : 0);
   };
   return !left.is_deleted() && !right.is_deleted() && get_keys(left) == get_keys(right);
 }
@@ -211,6 +212,7 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.insert(id);
   }
   if (!record.operations().empty()) operation_ids_.insert(id);
+  if (!record.snapshots().entries().empty()) snapshotted_ids_.insert(id);
   TenantUsage& tenant = tenants_[record.tenant()];
   if (!is_soft_deleted(record)) {
     tenant.size_bytes += get_charged_size(record, get_reserved_size(record));
@@ -269,6 +271,7 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.erase(VolumeId(record.volume_id()));
   }
   operation_ids_.erase(VolumeId(record.volume_id()));
+  snapshotted_ids_.erase(VolumeId(record.volume_id()));
   TenantUsage& tenant = tenants_[record.tenant()];
   tenant.names_and_ids.erase({record.name(), VolumeId(record.volume_id())});
   if (!is_soft_deleted(record)) {

@@ -123,6 +123,10 @@ class VolumeTable {
   [[nodiscard]] const DeletionOrder& get_soft_deleted_volumes() const {
     return soft_deleted_volumes_;
   }
+  // The pairs that list a snapshot.
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_snapshotted_ids() const {
+    return snapshotted_ids_;
+  }
   // The volumes that have a pending operation.
   [[nodiscard]] const absl::btree_set<VolumeId>& get_operation_ids() const {
     return operation_ids_;
@@ -154,6 +158,7 @@ class VolumeTable {
   DeletionOrder soft_deleted_volumes_;
   absl::btree_set<VolumeId> unconfirmed_ids_;
   absl::btree_set<VolumeId> operation_ids_;
+  absl::btree_set<VolumeId> snapshotted_ids_;
   absl::btree_map<VolumeId, Segments> segments_;
   std::size_t later_segment_count_ = 0;  // The live records that are not a volume's.
 };

@@ -79,6 +79,17 @@ void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
   status.set_healthy_count(zone.volumes.get_volume_count() - unusable_member_counts.size());
 }
 
+void describe_snapshot_health(const SnapshotHealth& health, pb::ZoneStatus& status) {
+  status.set_degraded_snapshot_volume_count(health.degraded_volume_ids.size());
+  status.set_unavailable_snapshot_volume_count(health.unavailable_volume_ids.size());
+  if (health.unavailable_volume_ids.empty()) return;
+  status.add_notices(fmt::format(
+      "a snapshot of volume {} is unavailable (affected volumes: {}): start the servers that are "
+      "down and keep their disks, or delete the snapshot",
+      format_volume_id(*health.unavailable_volume_ids.begin()),
+      health.unavailable_volume_ids.size()));
+}
+
 // A replaced disk is no part of its server, but the replicas that it had still count for the
 // server.
 void merge_replaced_nodes(std::vector<pb::NodeStatus> replaced_nodes, pb::ZoneStatus& status) {
@@ -265,7 +276,7 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
 }
 
 std::string explain_retention(const ZoneState& zone, const NodeState& node,
-                              std::uint64_t unavailable_count) {
+                              std::uint64_t unavailable_count, const SnapshotHealth& snapshots) {
   if (node.record.is_unreported()) {
     return "has not reported since the zone's records were rebuilt, and may hold volumes that they "
            "lack: start it";
@@ -275,6 +286,13 @@ std::string explain_retention(const ZoneState& zone, const NodeState& node,
         "may hold the only good copy of some blocks of volume {}: keep it running until the "
         "members have fetched them",
         format_volume_id(*ids.begin()));
+  }
+  if (const auto supplied = snapshots.supplied_volume_ids.find(node.get_id());
+      supplied != snapshots.supplied_volume_ids.end()) {
+    return fmt::format(
+        "holds a snapshot of volume {} that a member lacks: {}wait until `bulkhead snapshot list` "
+        "shows it as healthy, or delete it",
+        format_volume_id(supplied->second), node.is_up() ? "" : "start the server, and ");
   }
   if (const pb::KeptCopy* copy = node.find_former_replica()) {
     return fmt::format(
@@ -298,12 +316,20 @@ std::string explain_retention(const ZoneState& zone, const NodeState& node,
         "it, or recover those volumes first",
         unavailable_count);
   }
+  if (!node.is_up() && !snapshots.unavailable_volume_ids.empty()) {
+    return fmt::format(
+        "is down, and may hold the last copy of an unavailable snapshot of volume {}: start it, or "
+        "delete that snapshot",
+        format_volume_id(*snapshots.unavailable_volume_ids.begin()));
+  }
   return "";
 }
 
 pb::ZoneStatus describe_zone(const ZoneState& zone) {
   pb::ZoneStatus status;
   count_volumes_by_health(zone, status);
+  const SnapshotHealth snapshots = summarize_snapshot_health(zone);
+  describe_snapshot_health(snapshots, status);
   std::vector<pb::NodeStatus> replaced_nodes;
   for (const auto& [id, node] : zone.nodes.get_nodes()) {
     const VolumeTable::NodeUsage& usage = zone.volumes.get_node_usage(id);
@@ -317,7 +343,8 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     entry.set_primary_count(usage.primary_count);
     entry.set_mirror_count(usage.volume_ids.size() - usage.primary_count);
     entry.set_provisioned_bytes(usage.size_bytes);
-    entry.set_retention_reason(explain_retention(zone, node, status.unavailable_count()));
+    entry.set_retention_reason(
+        explain_retention(zone, node, status.unavailable_count(), snapshots));
   }
   if (zone.default_layout.segment_size_bytes() != 0)
     *status.mutable_default_layout() = zone.default_layout;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/snapshot_health.h"
 #include "controller/zone_state.h"
 #include "protocol/admin.pb.h"
 #include "protocol/client_config.h"
@@ -21,6 +22,6 @@ pb::ZoneStatus describe_zone(const ZoneState& zone);
 // Why the node's disk may hold data that the zone needs, apart from its member replicas, as a
 // phrase that follows the server's name. Empty if it holds none.
 std::string explain_retention(const ZoneState& zone, const NodeState& node,
-                              std::uint64_t unavailable_count);
+                              std::uint64_t unavailable_count, const SnapshotHealth& snapshots);
 
 }  // namespace bulkhead

@@ -4,6 +4,7 @@
 #include "common/check.h"
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
+#include "protocol/segment_layout.h"
 #include "replication/copy_progress.h"
 #include "replication/replica_record.h"
 #include "replication/replica_table.h"
@@ -23,6 +24,25 @@ void advance_snapshot_progress(pb::ReplicaRecord& record) {
   }
   progress.set_last_revert_number(last.revert_number());
   progress.set_revert_refusal(last.refusal());
+}
+
+// The replicas whose space `record` needs. The segments of a volume revert together, so the check
+// of the first one on this node covers all of them.
+std::vector<const Replica*> list_reverting_members(const std::map<PairId, Replica>& replicas,
+                                                   const Replica& replica,
+                                                   const pb::SnapshotRecord& record) {
+  if (record.refusal() != pb::SNAPSHOT_CHECK_PASSED || !replica.get_config().has_layout())
+    return {&replica};
+  const VolumeId volume_id = get_owner_id(replica.get_config());
+  std::vector<const Replica*> members;
+  for (auto entry = replicas.lower_bound(PairId(std::uint64_t{volume_id}));
+       entry != replicas.end() && get_segmented_volume_id(entry->first) == volume_id; ++entry) {
+    const Replica& segment = entry->second;
+    if (!segment.is_member() || get_owner_id(segment.get_config()) != volume_id) continue;
+    if (segment.get_id() < replica.get_id()) return {&replica};
+    members.push_back(&segment);
+  }
+  return members;
 }
 
 }  // namespace
@@ -77,14 +97,18 @@ pb::SnapshotRefusal ReplicaTable::cut_snapshot(const Replica& replica,
 
 pb::SnapshotRefusal ReplicaTable::check_revert(const Replica& replica,
                                                const pb::SnapshotRecord& record) {
-  if (record.snapshot_id() == 0) {
-    return make_room_for_write(replica, {0, replica.get_stored().size}) ? pb::SNAPSHOT_NOT_REFUSED
-                                                                        : pb::SNAPSHOT_NO_SPACE;
+  const SnapshotId snapshot_id(record.snapshot_id());
+  if (snapshot_id != 0 && !snapshots_.holds_cut({replica.get_id(), snapshot_id}, record.cut_id()))
+    return pb::SNAPSHOT_NOT_HELD;
+  std::uint64_t byte_count = 0;
+  for (const Replica* member : list_reverting_members(replicas_, replica, record)) {
+    const ImageId image(member->get_id(), snapshot_id);
+    byte_count +=
+        snapshots_.find_snapshot(image) != nullptr
+            ? store_.compute_revert_pinned_bytes(image)
+            : store_.compute_newly_pinned_bytes(image.pair_id, {0, member->get_stored().size});
   }
-  const ImageId image(replica.get_id(), SnapshotId(record.snapshot_id()));
-  if (!snapshots_.holds_cut(image, record.cut_id())) return pb::SNAPSHOT_NOT_HELD;
-  return make_room(store_.compute_revert_pinned_bytes(image)) ? pb::SNAPSHOT_NOT_REFUSED
-                                                              : pb::SNAPSHOT_NO_SPACE;
+  return make_room(byte_count) ? pb::SNAPSHOT_NOT_REFUSED : pb::SNAPSHOT_NO_SPACE;
 }
 
 void ReplicaTable::recover_snapshot_record(Replica& replica) {

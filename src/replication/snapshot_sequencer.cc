@@ -12,6 +12,7 @@ std::optional<pb::SnapshotRecord> find_due_record(const Replica& replica, Client
       if (!operation.revert().is_empty()) record.set_snapshot_id(operation.revert().snapshot_id());
       record.set_cut_id(operation.revert().cut_id());
       record.set_revert_number(operation.number());
+      if (operation.revert().is_check()) record.set_refusal(pb::SNAPSHOT_CHECK_PASSED);
       return record;
     }
     if (!operation.snapshot().is_cut_by_client())
@@ -45,7 +46,7 @@ bool sequence_snapshot_records(Runtime& runtime, Replicator& replicator, Replica
     } else {
       const auto refusal = replicator.get_space().check_revert(replica, *record);
       if (!refusal || replica.get_durable_version() != replica.get_config().version()) return false;
-      record->set_refusal(*refusal);
+      if (*refusal != pb::SNAPSHOT_NOT_REFUSED) record->set_refusal(*refusal);
     }
     replicator.submit_snapshot_record(replica, *std::move(record));
   }

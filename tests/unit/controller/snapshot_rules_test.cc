@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "controller/revert_rules.h"
 #include "controller/volume_rules.h"
 
 namespace bulkhead {
@@ -38,6 +39,8 @@ class SnapshotRulesTest : public testing::Test {
     pb::Heartbeat heartbeat;
     *heartbeat.add_snapshot_reports() = report_;
     table_.apply_heartbeat(NodeId(node_id), heartbeat, /*is_first=*/false);
+    if (const auto refusal = find_revert_refusal(record_, table_))
+      return apply_revert_outcome(record_, {.refusal = *refusal}, RefusalPolicy::kFail);
     return apply_snapshot_reports(record_, table_, [] { return std::string("drawn"); });
   }
 

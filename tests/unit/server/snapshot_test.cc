@@ -88,11 +88,12 @@ class ServerSnapshotTest : public testing::Test, public ScriptedZone {
     servers.at(source).grants.clear_copies();
     commit_epoch(source, target, {0, 1, 2, 3});
   }
-  pb::SnapshotRefusal revert_volume(std::size_t mirror) {
+  pb::SnapshotRefusal revert_volume(std::size_t mirror, bool is_check = false) {
     pb::VolumeOperation& operation = *config.add_operations();
     const std::uint64_t number = config.version();
     operation.set_number(number);
     operation.mutable_revert()->set_snapshot_id(1);
+    operation.mutable_revert()->set_is_check(is_check);
     operation.mutable_revert()->set_cut_id(plan.snapshots(0).cut_id());
     publish_config({0, mirror});
     EXPECT_TRUE(world.run_until(
@@ -483,6 +484,41 @@ TEST_F(ServerSnapshotTest, RevertReachesBothMembersAndAStandby) {
   EXPECT_EQ(read_stored(2, kVolumeId, kSecond), 0);
 }
 
+TEST_F(ServerSnapshotTest, CheckOfARevertChangesNoData) {
+  diverge_from_snapshot();
+  ASSERT_EQ(revert_volume(1, /*is_check=*/true), pb::SNAPSHOT_CHECK_PASSED);
+  for (const std::size_t index : {0, 1}) EXPECT_EQ(read_stored(index, kVolumeId, kFirst), 'b');
+}
+
+TEST_F(ServerSnapshotTest, CloneWithStoredZerosBeyondItsEndIsCopied) {
+  constexpr std::uint64_t kCutSize = kVolumeSize + kBlockSize;
+  const auto resize_volume = [this](std::uint64_t size) {
+    config.set_size_bytes(size);
+    publish_config({0, 1});
+    world.run_for(1s);
+  };
+  ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
+  resize_volume(kCutSize);
+  ASSERT_TRUE(write_value(volume_, {kVolumeSize, kBlockSize}, 'a'));
+  create_snapshot(1);
+  resize_volume(kVolumeSize + kMiB);
+  ASSERT_TRUE(write_value(volume_, {kCutSize, kBlockSize}, 'b'));
+  replace_peer(0, 2, pb::CopyGrant::MOVE);
+  ASSERT_TRUE(world.run_until([&] { return find_cut_id(2, 1) != 0; }, 10s));
+
+  const PairId clone_id = create_pair(2, 0, kCutSize, plan.snapshots(0).cut_id());
+  ASSERT_EQ(get_store(2).get_written_blocks(clone_id, kVolumeSize / kChunkSize), 0b11);
+  kill_server(0);
+  world.run_for(2s);
+  grant_copy(2, 3, pb::CopyGrant::REMIRROR, kGiB);
+  servers[2].grants.mutable_copies(0)->set_volume_id(clone_id);
+  const auto is_copied = [&](const pb::Proposal& proposal) {
+    return proposal.volume_id() == clone_id && proposal.kind() == pb::Proposal::CUTOVER;
+  };
+  ASSERT_TRUE(world.run_until([&] { return std::ranges::any_of(proposals, is_copied); }, 10s));
+  EXPECT_EQ(read_stored(3, clone_id, {kVolumeSize, kBlockSize}), 'a');
+}
+
 TEST_F(ServerSnapshotTest, CloneOutlivesItsSnapshotAndIsNeverBlank) {
   diverge_from_snapshot();
   const std::uint64_t cut_id = find_cut_id(0, 1);
@@ -565,6 +601,36 @@ TEST_F(ServerSnapshotTest, ScrubRepairsABlockThatOnlyASnapshotHolds) {
   world.run_for(130s);
   EXPECT_EQ(read_stored(1, image, kFirst), 'a');
   EXPECT_NE(find_cut_id(1, 1), 0);
+}
+
+class SharedBadBlockTest : public ServerSnapshotTest {
+ protected:
+  // The volume and snapshot 1 share a block that is bad on node 0, and that nobody has read yet.
+  void SetUp() override {
+    scrub_options.interval = 10000h;
+    kill_server(0);
+    start_server(0);
+    ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
+    create_snapshot(1);
+    world.run_for(10s);
+    corrupt_blocks(0, 'a');
+    set_snapshot_rate(0);
+  }
+};
+
+TEST_F(SharedBadBlockTest, RepairOfTheVolumeHealsTheSnapshot) {
+  ASSERT_EQ(read_value(volume_, kFirst), 'a');
+  EXPECT_EQ(read_stored(0, {kVolumeId, SnapshotId(1)}, kFirst), 'a');
+  world.run_for(1s);
+  EXPECT_NE(find_cut_id(0, 1), 0);
+}
+
+TEST_F(SharedBadBlockTest, LossInTheVolumeIsReportedForTheSnapshotAndPreventsARevert) {
+  corrupt_blocks(1, 'a');
+  ASSERT_EQ(read_value(volume_, kFirst), std::nullopt);
+  world.run_for(2s);
+  for (const std::size_t index : {0, 1}) EXPECT_EQ(find_cut_id(index, 1), 0);
+  EXPECT_EQ(revert_volume(1), pb::SNAPSHOT_NOT_HELD);
 }
 
 TEST_F(ServerSnapshotTest, ProvisionalEntryReplacesNeitherTheOriginalLabelNorItsCut) {

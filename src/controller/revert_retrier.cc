@@ -1,0 +1,60 @@
+#include "controller/revert_retrier.h"
+
+#include "controller/segment_rules.h"
+#include "protocol/volume_operation.h"
+
+namespace bulkhead {
+namespace {
+
+// It doubles with each attempt, because each rewrites the record of every segment several times.
+constexpr Duration kMinRevertRetryDelay = std::chrono::milliseconds(250);
+constexpr Duration kMaxRevertRetryDelay = std::chrono::seconds(15);
+constexpr Duration kMaxRevertRetryDelayPerSegment = std::chrono::seconds(1);
+constexpr int kMaxRevertRetryDoublingCount = 16;
+
+}  // namespace
+
+RevertRetrier::RevertRetrier(Runtime& runtime, ZoneState& zone, ConfigManager& configs)
+    : runtime_(runtime), zone_(zone), configs_(configs) {
+  configs.add_observer(scope_.wrap(std::bind_front(&RevertRetrier::update_volume, this)));
+  for (const VolumeId id : zone.volumes.get_operation_ids()) update_volume(*zone.volumes.find(id));
+}
+
+void RevertRetrier::set_policy(VolumeId id, RefusalPolicy policy) {
+  failable_ids_.erase(id);
+  if (policy == RefusalPolicy::kFail) failable_ids_.insert(id);
+}
+
+void RevertRetrier::update_volume(const pb::VolumeRecord& record) {
+  const VolumeId id(record.volume_id());
+  if (record.is_deleted() || find_operation(record, pb::VolumeOperation::kRevert) == nullptr) {
+    failable_ids_.erase(id);
+    retries_.erase(id);
+    return;
+  }
+  if (id != get_owner_id(record) || record.is_unconfirmed() || !is_revert_refused(record)) return;
+  failable_ids_.erase(id);
+  Retry& retry = retries_.try_emplace(id, runtime_).first->second;
+  if (retry.timer.is_pending()) return;
+  const auto segment_count = static_cast<int>(zone_.volumes.count_segment_records(id));
+  const Duration delay =
+      std::min<Duration>(kMinRevertRetryDelay * (1 << retry.attempt_count),
+                         kMaxRevertRetryDelay + kMaxRevertRetryDelayPerSegment * segment_count);
+  retry.timer.start(delay, [this, id] {
+    configs_.run_when_idle(id, scope_.wrap([this, id] { retry_volume(id); }));
+  });
+}
+
+void RevertRetrier::retry_volume(VolumeId id) {
+  const auto retry = retries_.find(id);
+  if (retry == retries_.end()) return;
+  pb::VolumeRecord record = *zone_.volumes.find(id);
+  if (!is_revert_refused(record)) return;
+  if (!is_propagated(zone_.volumes, record) || !retry_revert(zone_, record))
+    return update_volume(record);
+  retry->second.attempt_count =
+      std::min(retry->second.attempt_count + 1, kMaxRevertRetryDoublingCount);
+  configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});
+}
+
+}  // namespace bulkhead
