@@ -60,12 +60,23 @@ Status remove_server(const CliSession& session) {
   const std::string name = session.arguments.get_text("SERVER");
   const std::string remedy = fmt::format(
       "Run `bulkhead server drain {} --zone {}` and stop the server. Use --force only if it is "
-      "lost for good.",
+      "powered off and lost for good.",
       quote_for_shell(name), session.get_zone());
   BULKHEAD_RETURN_IF_ERROR(
       add_remedy(session.api.call({"DELETE", get_server_target(session, name) + query}),
                  StatusCode::kFailedPrecondition, remedy)
           .status());
+  const auto list = session.api.probe({"GET", session.get_zone_target("/servers")});
+  if (const json* server = list.ok() ? find_by_name(list->at("servers"), name) : nullptr;
+      server != nullptr && get_up_shard_count(*server) > 0) {
+    return print_result(session.arguments, {{"name", name}},
+                        fmt::format("Removed the failed disks of {}, which keeps running.", name));
+  }
+  if (session.arguments.has("--force")) {
+    print_note(fmt::format(
+        "warning: {} must be powered off. If it is only cut off, it may still serve old data.",
+        name));
+  }
   // A later server with this name would inherit the drain. Placement knows no mode if there was
   // none.
   if (const Status status = set_mode(session, name, "in_service");
@@ -96,7 +107,9 @@ CommandList list_server_commands() {
           {"server remove",
            "Forget a server that is drained and stopped",
            "server remove a-server-1 --zone a",
-           {server, zone, {"--force", kFlag, "", "Although it may hold data that the zone needs"}}},
+           {server,
+            zone,
+            {"--force", kFlag, "", "Although it may hold needed data; it must be powered off"}}},
           remove_server),
   };
 }

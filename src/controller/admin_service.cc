@@ -11,8 +11,10 @@
 #include "controller/revert_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/snapshot_rules.h"
+#include "controller/snapshot_summary.h"
 #include "controller/volume_queries.h"
 #include "controller/volume_rules.h"
+#include "controller/zone_rebuilder.h"
 #include "controller/zone_views.h"
 #include "protocol/volume_operation.h"
 
@@ -32,6 +34,14 @@ Status require_second_feature_level(const ZoneState& zone) {
   if (zone.feature_level >= FeatureLevel::kLevel2) return {};
   return absl::FailedPreconditionError(
       "the request needs feature level 2: finish the zone's upgrade");
+}
+
+// Null unless the request succeeds only once its change would outlive a loss of etcd. A fence
+// completes no earlier than that.
+const char* get_durable_action(const Request& request) {
+  if (request.has_attach_volume()) return "attach";
+  if (request.has_delete_volume()) return "deletion";
+  return request.has_undelete_volume() ? "undelete" : nullptr;
 }
 
 Status check_free_name(const ZoneState& zone, const std::string& tenant, const std::string& name) {
@@ -54,7 +64,7 @@ AdminService::AdminService(Runtime& runtime, Network& network, LeaderOptions pla
       configs_(configs),
       purger_(runtime, network, placement, zone, configs),
       space_(runtime, network, std::move(placement), zone, purger_),
-      operations_(runtime, zone, nodes, configs),
+      operations_(runtime, zone, nodes, configs, hints_),
       segments_(runtime, zone, configs, operations_) {}
 
 void AdminService::handle_call(const AdminCallPointer& call) {
@@ -222,12 +232,15 @@ Result<std::vector<CloneSource>> AdminService::list_clone_sources(const Request&
   lookup.set_is_operator(request.is_operator());
   *lookup.mutable_volume() = request.create_volume().source_volume();
   BULKHEAD_ASSIGN_OR_RETURN(source, find_volume(lookup));
+  BULKHEAD_RETURN_IF_ERROR(check_snapshot_catalog(zone_, *source));
   return plan_clone(zone_.volumes, *source, request.create_volume(), record);
 }
 
 void AdminService::reply_with_snapshots(const AdminCallPointer& call) {
   const auto record = find_volume(call->get_request());
   if (!record.ok()) return reply_after_confirmation(call, record.status());
+  if (Status status = check_snapshot_catalog(zone_, **record); !status.ok())
+    return call->send_reply(status);
   pb::ControllerReply reply;
   *reply.mutable_snapshot_list() = list_snapshots(zone_, **record);
   *reply.mutable_snapshot_list()->mutable_config() =
@@ -269,6 +282,10 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
   if (const pb::VolumeRecord* pair = find_unconfirmed_pair(zone_.volumes, current)) {
     return call->send_reply(make_unconfirmed_error(zone_, *pair));
   }
+  if (Status status = check_snapshot_catalog(zone_, current);
+      !status.ok() && request.has_change_snapshot()) {
+    return call->send_reply(status);
+  }
   const VolumeId id(current.volume_id());
   if (configs_.is_changing(id)) {
     return configs_.run_when_idle(id, [this, call] { change_volume(call); });
@@ -287,9 +304,9 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
   if (!planned.ok()) return reply_after_confirmation(call, planned.status());
   if (!planned->has_value()) return complete_change(call, id, false);
   if (request.has_attach_volume() &&
-      has_pending_operation(zone_.volumes, current, pb::VolumeOperation::kFence)) {
-    return wait_for_operation(call, id, pb::VolumeOperation::kFence,
-                              [this, call] { change_volume(call); });
+      (has_pending_operation(zone_.volumes, current, pb::VolumeOperation::kFence) ||
+       has_pending_operation(zone_.volumes, current, pb::VolumeOperation::kPromotion))) {
+    return wait_for_fences(call, id, [this, call] { change_volume(call); });
   }
   if (Status status = prepare_segmented_revert(zone_, **planned, request.change_snapshot());
       !status.ok()) {
@@ -379,19 +396,24 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
                          "repeat it with a new idempotency key",
                          record.name(), format_size(get_volume_size(record)));
     }
-    has_committed ? call->send_reply(std::move(reply))
-                  : reply_after_confirmation(call, std::move(reply));
+    auto send_reply = [this, call, has_committed, reply = std::move(reply)] {
+      has_committed ? call->send_reply(reply) : reply_after_confirmation(call, reply);
+    };
+    const char* action = get_durable_action(request);
+    action != nullptr ? wait_until_stored(call, id, action, send_reply) : send_reply();
   };
   const Request& request = call->get_request();
-  if (request.has_detach_volume() || request.attach_volume().is_migration()) {
-    wait_for_operation(call, id, pb::VolumeOperation::kFence, std::move(send));
+  if (request.has_detach_volume() || request.attach_volume().is_migration() ||
+      request.has_promote_copy()) {
+    wait_for_fences(call, id, std::move(send));
+  } else if (request.change_snapshot().action() == pb::ChangeSnapshot::DELETE) {
+    wait_until_stored(call, id, "deletion of a snapshot",
+                      [this, call] { reply_with_snapshots(call); });
   } else if (request.has_change_snapshot()) {
     if (has_committed) snapshots_.permit_refusal(request, id);
     snapshots_.wait_for_outcome(call, id, [this, call](const Status& outcome) {
       outcome.ok() ? reply_with_snapshots(call) : reply_after_confirmation(call, outcome);
     });
-  } else if (request.has_promote_copy()) {
-    wait_for_operation(call, id, pb::VolumeOperation::kPromotion, std::move(send));
   } else if (request.update_volume().size_bytes() > get_volume_size(*zone_.volumes.find(id))) {
     wait_for_operation(call, id, pb::VolumeOperation::kResize, std::move(send));
   } else if (request.has_delete_volume()) {
@@ -399,41 +421,26 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
     if (record.is_deleted()) space_.record_deletion();
     if (request.tenant() == record.tenant())
       purger_.enforce_count_limit(record.tenant(), request.quota());
-    // The deletion then outlives a loss of etcd. A volume on lost servers can still be deleted.
-    push_to_members(id, [send = std::move(send)](bool) { send(); });
-  } else if (request.has_undelete_volume()) {
-    // A rebuild that lost the undelete would purge the volume.
-    push_to_members(id, [call, send = std::move(send)](bool is_stored) {
-      if (is_stored) return send();
-      call->send_reply(
-          add_reason(absl::UnavailableError("the undelete is recorded, and the volume's servers "
-                                            "have not confirmed it: start them"),
-                     pb::Error::OPERATION_PENDING));
-    });
+    send();
   } else {
     send();
   }
 }
 
-void AdminService::push_to_members(VolumeId id, absl::AnyInvocable<void(bool)> on_done) {
-  const auto unconfirmed_ids = std::make_shared<std::set<VolumeId>>();
-  CompletionCounter members([unconfirmed_ids, on_done = std::move(on_done)]() mutable {
-    on_done(unconfirmed_ids->empty());
-  });
-  for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, *zone_.volumes.find(id))) {
-    const VolumeId pair_id(pair->volume_id());
-    unconfirmed_ids->insert(pair_id);
-    for (const std::uint64_t node_id : {pair->primary_node_id(), pair->mirror_node_id()}) {
-      if (node_id == 0) continue;  // See ZoneRebuilder::link_segment().
-      auto on_fenced = [unconfirmed_ids, pair_id,
-                        count_down = members.add_callback()](bool is_acknowledged) mutable {
-        if (is_acknowledged) unconfirmed_ids->erase(pair_id);
-        count_down();
-      };
-      nodes_.get_channel(NodeId(node_id)).fence(pair_id, std::move(on_fenced));
-    }
-  }
-  members.finish();
+void AdminService::wait_until_stored(const AdminCallPointer& call, VolumeId id, const char* action,
+                                     const std::function<void()>& on_done) {
+  hints_.store_record(id, action, runtime_.get_time() + get_wait_timeout(*call),
+                      [call, on_done](const Status& status) {
+                        status.ok() ? on_done() : call->send_reply(status);
+                      });
+}
+
+void AdminService::wait_for_fences(const AdminCallPointer& call, VolumeId id, Callback on_done) {
+  wait_for_operation(call, id, pb::VolumeOperation::kFence,
+                     [this, call, id, on_done = std::move(on_done)]() mutable {
+                       wait_for_operation(call, id, pb::VolumeOperation::kPromotion,
+                                          std::move(on_done));
+                     });
 }
 
 void AdminService::wait_for_operation(const AdminCallPointer& call, VolumeId id,
@@ -477,11 +484,24 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   // A refusal ends the attachment for good, and only a node's registration reveals a loss of etcd.
   const auto is_up = [](const auto& entry) { return entry.second.is_up(); };
   const bool has_no_records = zone_.volumes.get_record_count() == 0;
-  if (record != nullptr ? record->attachment_number() < request.locate_volume().attachment_number()
-                        : has_no_records || std::ranges::none_of(zone_.nodes.get_nodes(), is_up)) {
+  if (record != nullptr
+          ? record->attachment_number() < request.locate_volume().attachment_number() &&
+                !has_latest_attachment(*record)
+          : has_no_records || std::ranges::none_of(zone_.nodes.get_nodes(), is_up)) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this attachment"));
   }
   reply_after_confirmation(call, absl::PermissionDeniedError("the attachment has ended"));
+}
+
+// Only a rebuild can have lost an attach, and no server has it once that is accepted. A member with
+// a later config would have started another rebuild when it registered.
+bool AdminService::has_latest_attachment(const pb::VolumeRecord& record) const {
+  const auto has_reported = [this](std::uint64_t id) {
+    const NodeState* member = zone_.nodes.find(NodeId(id));
+    return member != nullptr && (member->is_up() || member->record.is_replaced());
+  };
+  return record.version() >= ZoneRebuilder::kCounterGap && !zone_.may_lack_volumes() &&
+         has_reported(record.primary_node_id()) && has_reported(record.mirror_node_id());
 }
 
 void AdminService::grant_write_access(const AdminCallPointer& call,
@@ -544,11 +564,19 @@ void AdminService::handle_kept_copy_call(const AdminCallPointer& call) {
 
 void AdminService::remove_server(const AdminCallPointer& call) {
   const pb::RemoveServer& removal = call->get_request().remove_server();
-  const std::vector<NodeId> ids = zone_.nodes.list_server_nodes(removal.server_name());
+  std::vector<NodeId> ids = zone_.nodes.list_server_nodes(removal.server_name());
   if (ids.empty()) {
     return reply_after_confirmation(
         call, make_error(StatusCode::kNotFound, "the zone has no server {} in service",
                          removal.server_name()));
+  }
+  // Of a server that runs without some of its disks, only those are removed.
+  const auto is_down = [this](NodeId id) {
+    return zone_.nodes.get_node(id).liveness == Liveness::kDown;
+  };
+  if (removal.is_forced() && std::ranges::any_of(ids, is_down) &&
+      std::ranges::any_of(ids, [this](NodeId id) { return zone_.nodes.get_node(id).is_up(); })) {
+    std::erase_if(ids, std::not_fn(is_down));
   }
   std::size_t replica_count = 0;
   for (const NodeId id : ids) {

@@ -45,8 +45,11 @@ class AdminService {
   // Commits a volume's record, and calls back once its segments' records have followed it.
   void commit_volume(pb::VolumeRecord record, RecordWriter::Priority priority, Callback on_done);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
-  // Calls back with whether a member of every pair has stored the volume's record.
-  void push_to_members(VolumeId id, absl::AnyInvocable<void(bool)> on_done);
+  // Replies with the error unless the volume's record would outlive a loss of etcd.
+  void wait_until_stored(const AdminCallPointer& call, VolumeId id, const char* action,
+                         const std::function<void()>& on_done);
+  // Calls back once no earlier attachment, and no pair that a promotion has replaced, can serve.
+  void wait_for_fences(const AdminCallPointer& call, VolumeId id, Callback on_done);
   // Replies with the error if the operation fails or stays pending.
   void wait_for_operation(const AdminCallPointer& call, VolumeId id, OperationReconciler::Kind kind,
                           Callback on_done);
@@ -54,6 +57,7 @@ class AdminService {
   // Takes one step, and then locates the volume again.
   void grant_write_access(const AdminCallPointer& call, const pb::VolumeRecord& current);
   void handle_kept_copy_call(const AdminCallPointer& call);
+  [[nodiscard]] bool has_latest_attachment(const pb::VolumeRecord& record) const;
   void remove_server(const AdminCallPointer& call);
   void set_default_layout(const AdminCallPointer& call);
   void synchronize_revocations(const AdminCallPointer& call);
@@ -78,6 +82,7 @@ class AdminService {
   VolumePurger purger_;
   SpacePlanner space_;
   ClonePlanner clones_{runtime_, zone_, nodes_, space_};
+  HintManager hints_{runtime_, zone_, nodes_, configs_};
   OperationReconciler operations_;
   SegmentReconciler segments_;
   SnapshotReconciler snapshots_{runtime_, zone_, nodes_, configs_,

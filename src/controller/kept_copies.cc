@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/volume_id.h"
+#include "controller/promotion_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/volume_policy.h"
 #include "controller/volume_rules.h"
@@ -97,6 +98,7 @@ Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
                       "lose its writes: wait for the volume's recovery",
                       member->get_member().server_name(), record.name());
   }
+  BULKHEAD_RETURN_IF_ERROR(check_former_members(zone, *pair, list_replaced_member_ids(*pair)));
   BULKHEAD_ASSIGN_OR_RETURN(holder, find_holder(zone, id, selector));
   if (holder->kept_copies.at(id).reason() == pb::KeptCopy::SNAPSHOTS_ONLY) {
     return make_error(StatusCode::kFailedPrecondition,

@@ -3,6 +3,7 @@
 #include "common/injected_bug.h"
 #include "common/units.h"
 #include "controller/completion_counter.h"
+#include "controller/promotion_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/volume_policy.h"
 #include "controller/volume_rules.h"
@@ -31,8 +32,13 @@ int get_required_member_count(OperationReconciler::Kind kind) {
 }  // namespace
 
 OperationReconciler::OperationReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes,
-                                         ConfigManager& configs)
-    : runtime_(runtime), zone_(zone), nodes_(nodes), configs_(configs), scan_timer_(runtime) {
+                                         ConfigManager& configs, HintManager& hints)
+    : runtime_(runtime),
+      zone_(zone),
+      nodes_(nodes),
+      configs_(configs),
+      hints_(hints),
+      scan_timer_(runtime) {
   scan_timer_.start(kOperationScanInterval, [this] { scan_operations(); });
 }
 
@@ -78,17 +84,22 @@ void OperationReconciler::reconcile_volume(VolumeId id) {
 void OperationReconciler::request_confirmation(const pb::VolumeRecord& record) {
   const VolumeId id(record.volume_id());
   const auto confirmation = std::make_shared<Confirmation>(Confirmation{.record = record});
-  CompletionCounter members([this, id, confirmation] {
-    configs_.run_when_idle(id,
-                           scope_.wrap([this, confirmation] { commit_outcomes(*confirmation); }));
-  });
+  CompletionCounter members([this, confirmation] { store_fence_hint(confirmation); });
+  for (const NodeId node_id : list_former_member_ids(record)) {
+    auto on_fenced = [confirmation,
+                      count_down = members.add_callback()](bool is_acknowledged) mutable {
+      confirmation->has_former_member_answered |= is_acknowledged;
+      count_down();
+    };
+    nodes_.get_channel(node_id).fence(id, scope_.wrap(std::move(on_fenced)));
+  }
   for (const NodeId node_id : list_member_ids(record)) {
     auto on_fenced = [this, id, node_id, confirmation,
                       count_down = members.add_callback()](bool is_acknowledged) mutable {
       const NodeState& member = zone_.nodes.get_node(node_id);
       // A node without the replica acknowledges a config that it has not stored.
       if (is_acknowledged && member.get_condition(id) != pb::ReplicaCondition::UNUSABLE) {
-        ++confirmation->stored_count;
+        confirmation->stored_ids.insert(node_id);
         confirmation->is_primary_trusted |=
             node_id == NodeId(confirmation->record.primary_node_id()) &&
             !member.kept_copies.contains(id);
@@ -108,6 +119,42 @@ void OperationReconciler::request_confirmation(const pb::VolumeRecord& record) {
   members.finish();
 }
 
+// A rebuild gives the other segments the attachment of the first.
+void OperationReconciler::store_fence_hint(const std::shared_ptr<Confirmation>& confirmation) {
+  const pb::VolumeRecord& record = confirmation->record;
+  const VolumeId id(record.volume_id());
+  auto on_stored = [this, id, confirmation](bool has_hint) {
+    confirmation->has_hint = has_hint;
+    configs_.run_when_idle(id,
+                           scope_.wrap([this, confirmation] { commit_outcomes(*confirmation); }));
+  };
+  if (find_operation(record, Operation::kFence) == nullptr || get_segment_index(record) != 0 ||
+      confirmation->stored_ids.size() != 1 || !zone_.volumes.get_operation_ids().contains(id)) {
+    return on_stored(false);
+  }
+  hints_.store_second_copy(id, *confirmation->stored_ids.begin(),
+                           scope_.wrap(std::move(on_stored)));
+}
+
+// If no other server can store it, one member is enough while its peer is known to have stopped. A
+// rebuild ends the attachment if it finds only that peer; see ZoneRebuilder::may_lack_fence().
+bool OperationReconciler::is_fence_durable(const Confirmation& confirmation) const {
+  const pb::VolumeRecord& record = confirmation.record;
+  if (confirmation.stored_ids.size() != 1 || confirmation.has_hint ||
+      get_segment_index(record) != 0 || !hints_.can_store_hints()) {
+    return true;
+  }
+  return zone_.has_stopped(get_peer_id(record, *confirmation.stored_ids.begin()));
+}
+
+// The former pair cannot serve without both of its members.
+bool OperationReconciler::is_promotion_confirmed(const Confirmation& confirmation) const {
+  const std::vector<NodeId> former_ids = list_former_member_ids(confirmation.record);
+  return confirmation.is_primary_trusted &&
+         (confirmation.has_former_member_answered || former_ids.empty() ||
+          std::ranges::any_of(former_ids, [this](NodeId id) { return zone_.has_stopped(id); }));
+}
+
 void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {
   const VolumeId id(confirmation.record.volume_id());
   if (!zone_.volumes.get_operation_ids().contains(id)) {
@@ -121,9 +168,14 @@ void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {
     const Kind kind = operation.kind_case();
     const Operation* pending = find_operation(current, kind);
     if (pending == nullptr || pending->number() != operation.number()) continue;
-    const bool is_confirmed = confirmation.stored_count >= get_required_member_count(kind);
-    if (kind == Operation::kFence && is_confirmed) remove_operation(record, kind);
-    if (kind == Operation::kPromotion && confirmation.is_primary_trusted) {
+    const bool is_confirmed =
+        std::ssize(confirmation.stored_ids) >= get_required_member_count(kind);
+    if (kind == Operation::kFence && is_confirmed && is_fence_durable(confirmation) &&
+        (find_operation(current, Operation::kPromotion) == nullptr ||
+         is_promotion_confirmed(confirmation))) {
+      remove_operation(record, kind);
+    }
+    if (kind == Operation::kPromotion && is_promotion_confirmed(confirmation)) {
       remove_operation(record, kind);
     }
     // A later epoch may have a member that has not reserved the space.
@@ -189,6 +241,7 @@ bool OperationReconciler::is_blocked(const pb::VolumeRecord& record, Kind kind) 
   if (kind == Kind::KIND_NOT_SET || record.is_unconfirmed()) return true;
   // SnapshotReconciler completes these.
   if (kind == Operation::kSnapshot || kind == Operation::kRevert) return true;
+  if (!check_former_members(zone_, record, list_former_member_ids(record)).ok()) return true;
   if (kind == Operation::kPromotion) {
     return zone_.nodes.get_node(NodeId(record.primary_node_id())).liveness == Liveness::kDown;
   }
@@ -203,10 +256,18 @@ Status OperationReconciler::make_pending_error(const pb::VolumeRecord& record, K
   const std::string& primary = zone_.nodes.get_node(primary_id).get_member().server_name();
   const std::string& mirror = zone_.nodes.get_node(mirror_id).get_member().server_name();
   std::string message;
-  if (kind == Operation::kFence) {
+  if (const Status status = check_former_members(zone_, record, list_former_member_ids(record));
+      !status.ok()) {
+    message = fmt::format("the promotion is recorded, but {}", get_message(status));
+  } else if (kind == Operation::kFence && is_blocked(record, kind)) {
     message = fmt::format(
         "the detach of volume {} is recorded, but its host is not fenced until {} or {} has stored "
         "it: start one of them",
+        record.name(), primary, mirror);
+  } else if (kind == Operation::kFence) {
+    message = fmt::format(
+        "the detach of volume {} is recorded, and completes when {} and {} have stored it, or one "
+        "of them and another server: wait, start a server, or force the removal of a lost one",
         record.name(), primary, mirror);
   } else if (kind == Operation::kResize) {
     message = fmt::format(

@@ -5,7 +5,7 @@
 #include <list>
 #include <map>
 
-#include "controller/config_manager.h"
+#include "controller/hint_manager.h"
 
 namespace bulkhead {
 
@@ -17,8 +17,8 @@ class OperationReconciler {
   using Kind = pb::VolumeOperation::KindCase;
   using Completion = absl::AnyInvocable<void(Status)>;
 
-  OperationReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes,
-                      ConfigManager& configs);
+  OperationReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes, ConfigManager& configs,
+                      HintManager& hints);
 
   // Calls back, possibly at once, when the volume's record has no operation of `kind`. The status
   // is an error if the operation was rolled back. Its reason is OPERATION_PENDING if `timeout` has
@@ -34,8 +34,10 @@ class OperationReconciler {
  private:
   // What the members answered to one push of a volume's config.
   struct Confirmation {
-    pb::VolumeRecord record;  // As it was pushed.
-    int stored_count = 0;     // Of members that have a usable replica.
+    pb::VolumeRecord record;      // As it was pushed.
+    std::set<NodeId> stored_ids;  // The members that have a usable replica.
+    bool has_hint = false;
+    bool has_former_member_answered = false;  // Of a promotion.
     bool is_primary_trusted = false;
     bool is_awaiting_space = false;  // A later confirmation decides on a resize.
     std::string undersized_server_name;
@@ -49,6 +51,9 @@ class OperationReconciler {
 
   void scan_operations();
   void request_confirmation(const pb::VolumeRecord& record);
+  void store_fence_hint(const std::shared_ptr<Confirmation>& confirmation);
+  [[nodiscard]] bool is_fence_durable(const Confirmation& confirmation) const;
+  [[nodiscard]] bool is_promotion_confirmed(const Confirmation& confirmation) const;
   void commit_outcomes(const Confirmation& confirmation);
   // Completes the waiters whose operation has ended or is blocked.
   void notify_waiters(VolumeId id, const Status& resize_outcome = {});
@@ -58,6 +63,7 @@ class OperationReconciler {
   ZoneState& zone_;
   NodeService& nodes_;
   ConfigManager& configs_;
+  HintManager& hints_;
   // The volumes for which a confirmation or its commit is under way.
   absl::flat_hash_set<VolumeId> active_ids_;
   std::map<VolumeId, std::list<Waiter>> waiters_;

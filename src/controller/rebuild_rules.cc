@@ -5,17 +5,25 @@
 namespace bulkhead {
 namespace {
 
-std::string describe_missing_node(const NodeState& node) {
+const char* get_remedy(const ZoneState& zone, const NodeState& node) {
+  const auto is_up = [&](NodeId id) { return zone.nodes.find(id)->is_up(); };
+  return std::ranges::any_of(zone.nodes.list_server_nodes(node.get_member().server_name()), is_up)
+             ? "it runs without one of its disks, so repair that disk, or give it up with "
+               "`bulkhead server remove --force`, which leaves the other disks in service"
+             : "start it, or force its removal if it is lost";
+}
+
+std::string describe_missing_node(const ZoneState& zone, const NodeState& node) {
   return fmt::format(
       "server {} has not reported since the zone's records were rebuilt, and may hold later ones: "
-      "start it, or force its removal if it is lost",
-      node.get_member().server_name());
+      "{}",
+      node.get_member().server_name(), get_remedy(zone, node));
 }
 
 // Empty if the operator has declared that all servers have reported.
 std::string describe_late_servers(const ZoneState& zone) {
   if (const NodeState* node = zone.nodes.find_unreported_node()) {
-    return describe_missing_node(*node);
+    return describe_missing_node(zone, *node);
   }
   if (zone.nodes.get_nodes().empty()) return "no server has registered yet: start the servers";
   if (!zone.is_rebuild_unaccepted) return "";
@@ -29,11 +37,10 @@ Status check_all_nodes_can_report(const ZoneState& zone) {
   }
   for (const auto& [id, node] : zone.nodes.get_nodes()) {
     if (!zone.nodes.is_in_service(id) || node.is_up()) continue;
-    return make_error(
-        node.liveness == Liveness::kDown ? StatusCode::kFailedPrecondition
-                                         : StatusCode::kUnavailable,
-        "server {} must report again and is not up: start it, or force its removal if it is lost",
-        node.get_member().server_name());
+    return make_error(node.liveness == Liveness::kDown ? StatusCode::kFailedPrecondition
+                                                       : StatusCode::kUnavailable,
+                      "server {} must report again and is not up: {}",
+                      node.get_member().server_name(), get_remedy(zone, node));
   }
   return {};
 }
@@ -44,7 +51,7 @@ Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& rec
   for (const std::uint64_t id : {record.primary_node_id(), record.mirror_node_id()}) {
     const NodeState* member = zone.nodes.find(NodeId(id));
     if (member != nullptr && member->record.is_unreported()) {
-      return absl::UnavailableError(describe_missing_node(*member));
+      return absl::UnavailableError(describe_missing_node(zone, *member));
     }
   }
   if (zone.may_lack_volumes()) return absl::UnavailableError(describe_late_servers(zone));

@@ -3,6 +3,7 @@
 #include "common/injected_bug.h"
 #include "controller/segment_rules.h"
 #include "controller/snapshot_rules.h"
+#include "controller/snapshot_summary.h"
 #include "controller/volume_rules.h"
 #include "protocol/volume_operation.h"
 
@@ -180,7 +181,8 @@ bool recover_snapshots(pb::VolumeRecord& volume, const ZoneState& zone) {
   for (const std::uint64_t id : failed_ids) {
     if (!labels.contains(id)) volume.mutable_snapshots()->add_deleted_ids(id);
   }
-  return is_catalog_outdated || !labels.empty() || !failed_ids.empty();
+  return update_unreported_snapshots(volume, zone.snapshots) || is_catalog_outdated ||
+         !labels.empty() || !failed_ids.empty();
 }
 
 }  // namespace

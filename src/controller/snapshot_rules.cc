@@ -5,6 +5,7 @@
 #include "controller/revert_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/segment_snapshot_rules.h"
+#include "controller/snapshot_summary.h"
 #include "controller/volume_rules.h"
 #include "protocol/volume_operation.h"
 #include "security/crypto.h"
@@ -186,7 +187,8 @@ bool is_snapshot_live(const pb::VolumeRecord& record, std::uint64_t id) {
 
 bool is_snapshot_id_known(const pb::SnapshotCatalog& catalog, std::uint64_t id) {
   return (catalog.first_known_id() != 0 && id >= catalog.first_known_id()) ||
-         std::ranges::count(catalog.deleted_ids(), id) > 0;
+         std::ranges::count(catalog.deleted_ids(), id) > 0 ||
+         is_snapshot_id_summarized(catalog, id);
 }
 
 // The next version is the id, because a rebuild of etcd raises versions above all earlier ones.
@@ -302,7 +304,7 @@ bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table
       is_changed = true;
     }
   }
-  return is_changed;
+  return update_unreported_snapshots(record, table) || is_changed;
 }
 
 pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,

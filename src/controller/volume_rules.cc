@@ -8,6 +8,7 @@
 #include "common/units.h"
 #include "controller/fingerprint.h"
 #include "controller/migration_rules.h"
+#include "controller/promotion_rules.h"
 #include "controller/restore_rules.h"
 #include "controller/revert_rules.h"
 #include "controller/segment_rules.h"
@@ -194,10 +195,7 @@ Status apply_detach(pb::VolumeRecord& record, const pb::DetachVolume& detach) {
     remove_migration_peer(record);
     return {};
   }
-  start_operation(record, pb::VolumeOperation::kFence)
-      .mutable_fence()
-      ->set_host(record.attached_host());
-  end_attachment(record, detach.is_forced());
+  fence_attachment(record, detach.is_forced());
   return {};
 }
 
@@ -256,16 +254,19 @@ Status apply_undelete(pb::VolumeRecord& record, const pb::UndeleteVolume& undele
 }
 
 // The members that could confirm a pending operation are gone; apply_promotion() replaces them.
-// The other segments of a volume still have theirs, and must fence the attachment.
+// The other segments of a volume still have theirs. A fence completes with the promotion.
 Status start_promotion(pb::VolumeRecord& record) {
   if (!record.has_layout()) {
-    record.clear_operations();
-  } else if (is_attached(record)) {
-    start_operation(record, pb::VolumeOperation::kFence)
-        .mutable_fence()
-        ->set_host(record.attached_host());
+    for (const auto kind : {pb::VolumeOperation::kResize, pb::VolumeOperation::kSnapshot,
+                            pb::VolumeOperation::kRevert}) {
+      remove_operation(record, kind);
+    }
   }
-  end_attachment(record, /*is_forced=*/true);
+  if (is_attached(record)) {
+    fence_attachment(record, /*is_forced=*/true);
+  } else {
+    end_attachment(record, /*is_forced=*/true);
+  }
   return {};
 }
 
@@ -507,7 +508,15 @@ void plan_growth(pb::VolumeRecord& record, std::uint64_t size_bytes) {
   }
 }
 
+void fence_attachment(pb::VolumeRecord& record, bool is_forced) {
+  start_operation(record, pb::VolumeOperation::kFence)
+      .mutable_fence()
+      ->set_host(record.attached_host());
+  end_attachment(record, is_forced);
+}
+
 void start_history(pb::VolumeRecord& record, NodeId holder_id) {
+  const std::vector<NodeId> former_ids = list_replaced_member_ids(record);
   // The mirror never pairs in the new history, and is replaced by a copy.
   if (holder_id != NodeId(record.primary_node_id())) {
     record.set_mirror_node_id(record.primary_node_id());
@@ -517,7 +526,9 @@ void start_history(pb::VolumeRecord& record, NodeId holder_id) {
   record.set_history_id(record.epoch());
   record.set_were_replicas_created(true);
   record.clear_retained_node_id();
-  start_operation(record, pb::VolumeOperation::kPromotion).mutable_promotion();
+  auto& promotion = *start_operation(record, pb::VolumeOperation::kPromotion).mutable_promotion();
+  promotion.set_former_primary_id(former_ids.front());
+  promotion.set_former_mirror_id(former_ids.back());
 }
 
 void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind) {

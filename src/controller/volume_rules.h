@@ -42,6 +42,8 @@ pb::VolumeOperation& start_operation(pb::VolumeRecord& record, pb::VolumeOperati
 // Starts, keeps or cancels the pair's resize, so that its members reserve `size_bytes`.
 void plan_growth(pb::VolumeRecord& record, std::uint64_t size_bytes);
 // Promotes the node's kept copy of the pair.
+// Ends the attachment, and starts the operation that fences its host.
+void fence_attachment(pb::VolumeRecord& record, bool is_forced);
 void start_history(pb::VolumeRecord& record, NodeId holder_id);
 void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase kind);
 

@@ -4,10 +4,12 @@
 
 #include "common/injected_bug.h"
 #include "common/names.h"
+#include "common/volume_id.h"
 #include "controller/etcd_keys.h"
 #include "controller/node_admission.h"
 #include "controller/segment_rules.h"
 #include "controller/shared_fields.h"
+#include "controller/snapshot_summary.h"
 #include "controller/volume_rules.h"
 #include "coordination/feature_level_monitor.h"
 
@@ -25,6 +27,10 @@ void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
   record.set_mirror_node_id(config.mirror().node_id());
   record.set_iops_limit(config.limits().iops());
   record.set_bytes_per_second_limit(config.limits().bytes_per_second());
+}
+
+bool has_segments(const pb::VolumeRecord& record) {
+  return record.has_layout() && get_segment_index(record) == 0 && !record.is_deleted();
 }
 
 void make_tombstone(pb::VolumeRecord& record) {
@@ -84,6 +90,11 @@ void ZoneRebuilder::load_volume(VolumeId id, Volume& volume) {
   volume.record = *zone_.volumes.find(id);
   // The plan may have been carried out since, and a blank segment would then hide data.
   volume.record.clear_planned_segments();
+  if (!volume.record.yielded_name().empty()) {
+    volume.record.set_name(std::exchange(*volume.record.mutable_yielded_name(), {}));
+  }
+  if (volume.record.has_snapshots() && get_segment_index(volume.record) == 0)
+    volume.snapshot_summary = summarize_snapshots(volume.record);
   counter_floor_ = std::max({counter_floor_, volume.record.version(), volume.record.epoch()});
 }
 
@@ -135,10 +146,8 @@ void ZoneRebuilder::merge_report(const pb::Register& registration) {
   zone_.feature_level =
       std::max(zone_.feature_level, to_feature_level(registration.feature_level()));
   counter_floor_ = std::max(counter_floor_, registration.counter_floor());
-  for (const std::uint64_t volume_id : registration.deleted_volume_ids()) {
-    deleted_ids_.emplace(volume_id);
-    deleted_segmented_ids_.insert(get_segmented_volume_id(volume_id));
-  }
+  for (const std::uint64_t volume_id : registration.deleted_volume_ids())
+    merge_tombstone(volume_id);
   const NodeState* node = zone_.nodes.find(id);
   const bool is_rolled_back =
       node != nullptr && is_lower_mark(registration.mark(), node->record.mark());
@@ -148,7 +157,25 @@ void ZoneRebuilder::merge_report(const pb::Register& registration) {
     source_ids[VolumeId(candidate.volume_id())] = NodeId(candidate.source_node_id());
   }
   for (const pb::VolumeConfig& config : registration.configs()) {
-    merge_config(id, config, source_ids[VolumeId(config.volume_id())]);
+    Volume* volume = merge_config(config);
+    if (volume == nullptr) continue;
+    volume->holder_ids.insert(id);
+    if (registration.is_restart()) volume->restarted_holder_ids.insert(id);
+    if (const NodeId source_id = source_ids[VolumeId(config.volume_id())];
+        source_id != 0 && config.epoch() >= volume->record.epoch()) {
+      volume->candidate_ids[source_id] = id;
+    }
+  }
+  for (const pb::VolumeConfig& hint : registration.hints()) {
+    if (hint.is_deleted()) {
+      merge_tombstone(hint.volume_id());
+    } else {
+      merge_config(hint);
+    }
+  }
+  for (const VolumeId volume_id : convert_integers<VolumeId>(registration.unchecked_volume_ids())) {
+    const auto found = volumes_.find(volume_id);
+    if (found != volumes_.end()) found->second.restarted_holder_ids.insert(id);
   }
   for (const VolumeId volume_id : convert_integers<VolumeId>(
            is_rolled_back ? registration.volume_ids() : registration.sealed_volume_ids())) {
@@ -167,25 +194,28 @@ void ZoneRebuilder::merge_node(const pb::Register& registration) {
       std::max(node.record.issued_incarnation(), registration.mark().incarnation()));
 }
 
-void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config, NodeId source_id) {
+void ZoneRebuilder::merge_tombstone(std::uint64_t volume_id) {
+  deleted_ids_.emplace(volume_id);
+  deleted_segmented_ids_.insert(get_segmented_volume_id(volume_id));
+}
+
+ZoneRebuilder::Volume* ZoneRebuilder::merge_config(const pb::VolumeConfig& config) {
   if (config.volume_id() == 0 || config.primary().node_id() == 0 ||
       config.mirror().node_id() == 0 ||
       (config.has_layout() && !is_valid_layout(config.layout()))) {
-    return;
+    return nullptr;
   }
   const bool is_verified = !volumes_.contains(VolumeId(config.volume_id())) &&
                            zone_.volumes.find(VolumeId(config.volume_id())) != nullptr;
-  if (is_verified) return;
+  if (is_verified) return nullptr;
   const auto [entry, is_new] = volumes_.try_emplace(VolumeId(config.volume_id()));
   if (is_new) volume_ids_.push_back(entry->first);
   Volume& volume = entry->second;
   counter_floor_ = std::max({counter_floor_, config.version(), config.epoch()});
-  volume.holder_ids.insert(node_id);
   if (config.epoch() > volume.record.epoch()) volume.candidate_ids.clear();
-  if (source_id != 0 && config.epoch() >= volume.record.epoch()) {
-    volume.candidate_ids[source_id] = node_id;
-  }
-  if (config.version() <= volume.record.version()) return;
+  if (config.snapshot_summary().version() > volume.snapshot_summary.version())
+    volume.snapshot_summary = config.snapshot_summary();
+  if (config.version() <= volume.record.version()) return &volume;
   copy_config(config, volume.record);
   for (const pb::Member* member : {&config.primary(), &config.mirror()}) {
     NodeState& node = zone_.nodes.get_node(NodeId(member->node_id()));
@@ -194,6 +224,7 @@ void ZoneRebuilder::merge_config(NodeId node_id, const pb::VolumeConfig& config,
       node.record.set_is_unreported(true);
     }
   }
+  return &volume;
 }
 
 // Nobody waits for a node whose server has reported with another disk.
@@ -246,7 +277,11 @@ void ZoneRebuilder::store_records() {
       zone_.nodes.get_nodes(), [this](const auto& entry) { return is_missing(entry.second); });
   store_nodes([this] {
     visit_volumes(&ZoneRebuilder::link_segment, [this] {
-      visit_volumes(&ZoneRebuilder::settle_volume, [this] { store_volumes(); });
+      visit_volumes(&ZoneRebuilder::settle_volume, [this] {
+        visit_volumes(&ZoneRebuilder::confirm_volume, [this] {
+          visit_volumes(&ZoneRebuilder::fence_segment, [this] { store_volumes(); });
+        });
+      });
     });
   });
 }
@@ -258,11 +293,16 @@ bool ZoneRebuilder::is_missing(const NodeState& node) const {
 }
 
 // Any later members took over from one of these two, which sealed its epoch first. It then is still
-// sealed, or has heard of a later config and reported that or deleted its replica.
+// sealed, or has heard of a later config and reported that or deleted its replica. One that has
+// restarted cannot vouch for that: its disk may be old, or it may have been down for a promotion.
 bool ZoneRebuilder::has_current_members(const Volume& volume) const {
   const NodeId primary_id(volume.record.primary_node_id());
   const NodeId mirror_id(volume.record.mirror_node_id());
-  return volume.is_unsealed_holder(primary_id) && volume.is_unsealed_holder(mirror_id) &&
+  const auto can_vouch = [&](NodeId id) {
+    return volume.is_unsealed_holder(id) &&
+           (!volume.restarted_holder_ids.contains(id) || is_bug_injected("trust_restarted_member"));
+  };
+  return can_vouch(primary_id) && can_vouch(mirror_id) &&
          !(unreserved_node_ids_.contains(primary_id) && unreserved_node_ids_.contains(mirror_id));
 }
 
@@ -285,13 +325,8 @@ bool ZoneRebuilder::is_accepted(const Volume& volume) const {
   const NodeId mirror_id(volume.record.mirror_node_id());
   // A member that has no replica is evidence that the volume was deleted or has moved.
   if (lacks_replica(volume, primary_id) || lacks_replica(volume, mirror_id)) return false;
-  // By removing a member, the operator has chosen its peer's replica.
-  const auto is_survivor = [&](NodeId id, NodeId peer_id) {
-    const NodeState* peer = zone_.nodes.find(peer_id);
-    return volume.is_unsealed_holder(id) && peer != nullptr && peer->record.is_removed();
-  };
-  return is_zone_accepted() || is_survivor(primary_id, mirror_id) ||
-         is_survivor(mirror_id, primary_id);
+  // The removal of a lost member is not enough: a late server may hold a hint in its place.
+  return is_zone_accepted();
 }
 
 bool ZoneRebuilder::lacks_replica(const Volume& volume, NodeId id) const {
@@ -346,6 +381,25 @@ bool ZoneRebuilder::are_segments_confirmed(const pb::VolumeRecord& record) const
   return true;
 }
 
+bool ZoneRebuilder::is_whole_volume_confirmed(const Volume& volume) const {
+  const pb::VolumeRecord& record = volume.record;
+  return is_confirmed(volume) && (!has_segments(record) || (record.primary_node_id() != 0 &&
+                                                            are_segments_confirmed(record)));
+}
+
+// A fence completes on one member alone only while the other one has stopped, or below feature
+// level 3. See OperationReconciler::is_fence_durable().
+bool ZoneRebuilder::may_lack_fence(const Volume& volume) const {
+  const NodeId primary_id(volume.record.primary_node_id());
+  const NodeId mirror_id(volume.record.mirror_node_id());
+  const auto has_every_fence = [&](NodeId id, NodeId peer_id) {
+    return volume.holder_ids.contains(id) &&
+           (volume.holder_ids.contains(peer_id) || (zone_.feature_level >= FeatureLevel::kLevel3 &&
+                                                    !volume.restarted_holder_ids.contains(id)));
+  };
+  return !has_every_fence(primary_id, mirror_id) && !has_every_fence(mirror_id, primary_id);
+}
+
 // A segment keeps its volume's record alive. If there is none, it gets one without members, which
 // any report replaces, so that the operator can see the volume and discard it.
 void ZoneRebuilder::link_segment(VolumeId id, Volume& volume) {
@@ -396,11 +450,33 @@ void ZoneRebuilder::settle_volume(VolumeId id, Volume& volume) {
   } else if (is_zone_accepted() || is_bug_injected("accept_unconfirmed_config")) {
     redo_lost_cutover(volume);
   }
-  if (id == owner_id && !volume.record.is_deleted() && !was_deleted(volume))
-    claim_name(&volume.record);
 }
 
-// A volume whose deletion was lost may come back under a name that was reused.
+void ZoneRebuilder::confirm_volume(VolumeId id, Volume& volume) {
+  pb::VolumeRecord& record = volume.record;
+  record.set_is_unconfirmed(!is_whole_volume_confirmed(volume));
+  if (id != get_owner_id(record) || record.is_deleted() || was_deleted(volume)) return;
+  claim_name(&record);
+  if (volume.snapshot_summary.version() != 0)
+    apply_snapshot_summary(volume.snapshot_summary, *record.mutable_snapshots());
+  if (record.is_unconfirmed() || record.attachment_secret().empty() || !may_lack_fence(volume))
+    return;
+  spdlog::warn("volume {}: ending the attachment of host {}, which a lost member may have fenced",
+               format_volume_id(id), record.attached_host());
+  record.set_change_count(record.change_count() + 1);
+  fence_attachment(record, /*is_forced=*/true);
+}
+
+// Only the first segment's fences are sure to have outlived a lost member.
+void ZoneRebuilder::fence_segment(VolumeId id, Volume& volume) {
+  const auto owner = volumes_.find(get_owner_id(volume.record));
+  if (owner == volumes_.end() || owner->first == id || volume.record.is_deleted()) return;
+  if (owner->second.record.attachment_number() > volume.record.attachment_number())
+    volume.record = update_segment(volume.record, owner->second.record);
+}
+
+// A volume whose deletion or rename was lost may come back under a name that was reused. An
+// unconfirmed record may only be outdated, so it takes no name from a confirmed one.
 void ZoneRebuilder::claim_name(pb::VolumeRecord* record) {
   if (is_soft_deleted(*record)) return;
   const auto [entry, is_unique] =
@@ -408,10 +484,12 @@ void ZoneRebuilder::claim_name(pb::VolumeRecord* record) {
   const pb::VolumeRecord* owner = zone_.volumes.find_by_name(record->tenant(), record->name());
   if (owner == nullptr || volumes_.contains(VolumeId(owner->volume_id()))) {
     if (is_unique) return;
-    if (record->created_unix_seconds() > entry->second->created_unix_seconds()) {
-      std::swap(record, entry->second);
-    }
+    const auto get_rank = [](const pb::VolumeRecord* claimant) {
+      return std::pair(!claimant->is_unconfirmed(), claimant->created_unix_seconds());
+    };
+    if (get_rank(record) > get_rank(entry->second)) std::swap(record, entry->second);
   }
+  if (record->is_unconfirmed()) record->set_yielded_name(record->name());
   const std::string suffix = fmt::format("-{:016x}", record->volume_id());
   record->set_name(record->name().substr(0, kMaxNameSize - suffix.size()) + suffix);
 }
@@ -444,11 +522,6 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
   Etcd::Operation operation{.key = get_volume_key(id), .is_delete = was_deleted(volume)};
   if (!operation.is_delete) {
     pb::VolumeRecord& record = volume.record;
-    const bool has_segments =
-        record.has_layout() && get_owner_id(record) == id && !record.is_deleted();
-    record.set_is_unconfirmed(
-        !is_confirmed(volume) ||
-        (has_segments && (record.primary_node_id() == 0 || !are_segments_confirmed(record))));
     if (record.is_unconfirmed()) {
       ++unconfirmed_count_;
     } else {
@@ -456,7 +529,9 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
       record.set_version(counter_floor_);
       record.set_epoch(counter_floor_);
       // Every segment then takes the volume's fields again.
-      if (has_segments) record.set_change_count(counter_floor_);
+      if (has_segments(record)) record.set_change_count(counter_floor_);
+      if (has_segments(record) && record.has_snapshots())
+        record.mutable_snapshots()->set_volume_version(counter_floor_);
     }
     // The evidence for the consistency of its cuts may be lost.
     if (record.has_layout()) remove_operation(record, pb::VolumeOperation::kSnapshot);

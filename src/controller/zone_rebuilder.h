@@ -34,7 +34,9 @@ class ZoneRebuilder {
   struct Volume {
     pb::VolumeRecord record;
     std::set<NodeId> holder_ids;
-    std::set<NodeId> sealed_holder_ids;  // And those whose old disk may have forgotten a seal.
+    std::set<NodeId> sealed_holder_ids;     // And those whose old disk may have forgotten a seal.
+    std::set<NodeId> restarted_holder_ids;  // Their disks may have forgotten a later config.
+    pb::SnapshotSummary snapshot_summary;   // The latest.
     // The complete candidates in the epoch of `record`, by source.
     std::map<NodeId, NodeId> candidate_ids;
     bool has_live_segment = false;  // Other than its own pair.
@@ -53,8 +55,9 @@ class ZoneRebuilder {
   void handle_register(Connection& connection, const pb::Register& registration);
   void merge_report(const pb::Register& registration);
   void merge_node(const pb::Register& registration);
-  // `source_id` is 0 unless the node is a complete candidate.
-  void merge_config(NodeId node_id, const pb::VolumeConfig& config, NodeId source_id);
+  void merge_tombstone(std::uint64_t volume_id);
+  // Returns null if the config is malformed, or its volume is not in doubt.
+  Volume* merge_config(const pb::VolumeConfig& config);
   void retire_replaced_disks();
   void reserve_counters();
   void handle_reservation(Connection& connection, NodeId id, std::uint64_t stored_floor);
@@ -69,10 +72,14 @@ class ZoneRebuilder {
   [[nodiscard]] bool was_deleted(const Volume& volume) const;
   [[nodiscard]] bool is_confirmed(const Volume& volume) const;
   [[nodiscard]] bool are_segments_confirmed(const pb::VolumeRecord& record) const;
+  [[nodiscard]] bool is_whole_volume_confirmed(const Volume& volume) const;
+  [[nodiscard]] bool may_lack_fence(const Volume& volume) const;
   void link_segment(VolumeId id, Volume& volume);
   void adopt_latest_change(pb::VolumeRecord& record) const;
   void settle_volume(VolumeId id, Volume& volume);
+  void confirm_volume(VolumeId id, Volume& volume);
   void claim_name(pb::VolumeRecord* record);
+  void fence_segment(VolumeId id, Volume& volume);
   void store_nodes(Callback on_stored);
   void store_volumes();
   void store_volume(VolumeId id, Volume& volume);

@@ -11,8 +11,11 @@ constexpr std::size_t kMaxSnapshotReportBytes = 256 * kKiB;  // In one heartbeat
 std::optional<pb::SnapshotReport> SnapshotReporter::describe_pair(PairId id) const {
   const SnapshotIndex& index = replicas_.get_snapshots();
   const Replica* replica = replicas_.find_replica(id);
-  const bool has_progress = replica != nullptr && replica->get_record().has_snapshot_progress();
-  if (!has_progress && index.get_snapshots(id).empty() && index.get_origin_cut_id(id) == 0)
+  // A rebuilt catalog awaits the members' reports, also if they hold no snapshot.
+  const bool has_had_snapshots =
+      replica != nullptr && (replica->get_record().has_snapshot_progress() ||
+                             replica->get_config().has_snapshot_summary());
+  if (!has_had_snapshots && index.get_snapshots(id).empty() && index.get_origin_cut_id(id) == 0)
     return std::nullopt;
   pb::SnapshotReport report;
   report.set_volume_id(id);

@@ -5,11 +5,11 @@ import random
 import time
 
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
-from independent.cluster import wait_until
+from independent.cluster import CommandError, wait_until
 from independent.faults import (
     DEFAULT_BUDGET, GRANT_SECONDS, METHODS, Episode, get_names, interrupt_process, repeat_command)
 from independent.modeled_volume import create_modeled_volume
-from independent.testbed import MIB, Testbed
+from independent.testbed import MIB, ZONE, Testbed
 
 REPLACEMENT_COUNT = 5
 
@@ -26,6 +26,17 @@ def run_delta_copy_episode(testbed: Testbed, generator: random.Random) -> None:
             testbed.wait_for_recovery()
             volume.compare_reads()
         volume.compare_replicas()
+
+
+def check_promotion_is_refused(testbed: Testbed, arguments: tuple[str, ...]) -> None:
+    """Two paused members cannot be told from a pair that is cut off and still serves."""
+    try:
+        repeat_command(testbed, ("usable",), *arguments)
+    except CommandError as error:
+        if "may only be cut off" not in str(error):
+            raise
+    else:
+        raise RuntimeError("a promotion succeeded although no member had stopped")
 
 
 def run_promotion_episode(testbed: Testbed, generator: random.Random) -> None:
@@ -48,13 +59,17 @@ def run_promotion_episode(testbed: Testbed, generator: random.Random) -> None:
                 testbed.set_budget("0")  # A copy between the two kills would leave a third member.
                 time.sleep(GRANT_SECONDS)
                 members = [volume.get_configuration()[role] for role in ("primary", "mirror")]
-                for name in members:
-                    member_outage.enter_context(
-                        interrupt_process(testbed, name, generator.choice(("kill", "pause"))))
+                methods = [generator.choice(("kill", "pause")) for _ in members]
+                for name, method in zip(members, methods):
+                    member_outage.enter_context(interrupt_process(testbed, name, method))
             wait_until(lambda: former_member in get_kept_reasons(), RECOVERY_TIMEOUT_SECONDS,
                        f"{former_member} to report its copy")
-            repeat_command(testbed, ("usable",), "volume", "promote", volume.id, "--from",
-                           former_member, "--accept-data-loss")
+            promotion = ("volume", "promote", volume.id, "--from", former_member,
+                         "--accept-data-loss")
+            if "kill" not in methods:
+                check_promotion_is_refused(testbed, promotion)
+                cluster.run_client("server", "remove", members[0], "--zone", ZONE, "--force")
+            repeat_command(testbed, ("usable",), *promotion)
             testbed.set_budget(DEFAULT_BUDGET)
             volume.values = former_values
             volume.attach_volume()

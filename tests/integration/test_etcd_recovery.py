@@ -16,26 +16,10 @@ import pytest
 
 from harness import (
     Cluster, Process, connect_nbd, generate_data, read_range, wait_until, write_range)
+from harness.etcd_loss import accept_rebuild, list_backup_arguments, list_names, lose_etcd
 from harness.metrics import read_metrics
 
 DATA_SIZE = 1024 * 1024
-
-
-def list_names(cluster: Cluster, *roles: str) -> list[str]:
-    return [process.name for process in cluster.list_processes() if process.role in roles]
-
-
-def list_backup_arguments(cluster: Cluster, verb: str, path: Path | str) -> list[object]:
-    config_path = cluster.list_processes("controller")[0].config_path
-    return ["etcd", verb, path, "--controller-config", config_path]
-
-
-def lose_etcd(cluster: Cluster) -> None:
-    """Leaves an empty etcd running, and the controllers and placement services stopped."""
-    cluster.kill_processes(*list_names(cluster, "controller", "placement", "etcd"))
-    for member in cluster.list_processes("etcd"):
-        shutil.rmtree(member.data_directory)
-    cluster.start_processes(*list_names(cluster, "etcd"))
 
 
 def create_written_volume(cluster: Cluster, name: str, seed: int) -> str:
@@ -122,9 +106,10 @@ def test_missing_server_blocks_only_its_own_volumes_after_a_rebuild(
     assert not handle.aio_command_completed(read_cookie)
 
     if remedy == "remove":
-        cluster.cli.run("server", "remove", lost_server, "--zone", "a", "--force")
+        accept_rebuild(cluster, lost_server)
     else:
         cluster.start_processes(lost_server)
+        accept_rebuild(cluster)
     write_range(handle, generate_data(4096), DATA_SIZE)
     assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 0)
     assert buffer.to_bytearray() == generate_data(DATA_SIZE, 0)[:4096]
@@ -155,18 +140,19 @@ def test_volume_on_unknown_late_servers_waits_and_keeps_its_data(cluster: Cluste
     assert cluster.cli.run("volume", "list")["unreachable_zones"] == ["a"]
 
     cluster.start_processes(*members)
+    wait_until(lambda: "rebuild accept" in cluster.cli.try_run("status").stdout, "status asks", 60)
+    accept_rebuild(cluster)
     write_range(handle, generate_data(4096), DATA_SIZE)
     assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 1)
     assert buffer.to_bytearray() == generate_data(DATA_SIZE, 1)
-    wait_until(lambda: "rebuild accept" in cluster.cli.try_run("status").stdout, "status asks")
-    cluster.cli.run("rebuild", "accept", "--zone", "a", "--timeout", "60s")
     assert "there is no volume" in cluster.cli.run_failing("volume", "show", "a/unknown")
     assert cluster.cli.run("volume", "list")["unreachable_zones"] == []
 
 
 def test_restore_revives_no_deleted_volume_and_no_revoked_token(
         start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    cluster = start_cluster(metrics=True, servers_per_zone=2)
+    cluster = start_cluster(metrics=True, servers_per_zone=3)
+    cluster.set_budget("0")  # The mirror stays a member.
     backup_path = tmp_path / "zone.backup"
     create_written_volume(cluster, "data", 0)
     primary, mirror = (cluster.get_volume("data")[role] for role in ("primary", "mirror"))

@@ -23,18 +23,6 @@ class RebuildTest : public ZoneTest {
     get_node(NodeId(3)).source_node_ids[id] = source_id;
   }
 
-  // Repeats the call while the rebuild runs.
-  StatusCode control_rebuild(const char* action, VolumeId id = VolumeId()) {
-    const std::string text =
-        fmt::format("is_operator: true control_rebuild {{action: {} volume_id: {}}}", action, id);
-    StatusCode code = StatusCode::kUnavailable;
-    for (int attempt = 0; attempt < 30 && code == StatusCode::kUnavailable; ++attempt) {
-      code = get_code(text);
-      world_.run_for(1s);
-    }
-    return code;
-  }
-
   // Moves the volume from nodes 1 and 2 to 3 and 4 without node 2's knowledge, and loses etcd while
   // nodes 3 and 4 are away.
   void lose_etcd_with_an_outdated_replica(VolumeId id) {
@@ -160,7 +148,7 @@ TEST_F(RebuildTest, TombstoneOfAServerKeepsAVolumeDeleted) {
 TEST_F(RebuildTest, DeletedVolumeWithoutATombstoneServesNobodyAndCanBeDiscarded) {
   std::vector<Etcd::Entry> backup;
   const VolumeId id = delete_attached_volume_behind_the_mirror(backup);
-  get_node(NodeId(1)).deleted_volume_ids.clear();
+  for (FakeNode& node : nodes_) node.deleted_volume_ids.clear();
   roll_back_etcd(backup);
   world_.run_for(15s);
   EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
@@ -363,7 +351,7 @@ TEST_F(RebuildTest, VolumeStaysDeletedIfAMemberInTheBackupHasLostItsDisk) {
   EXPECT_EQ(get_code("volume {name: 'kept'} get_volume {}"), StatusCode::kOk);
 }
 
-TEST_F(RebuildTest, MissingServerBlocksOnlyItsVolumesUntilItIsRemoved) {
+TEST_F(RebuildTest, MissingServerBlocksOnlyItsVolumesUntilItsRemovalIsAccepted) {
   const VolumeId id = create_volume("v");
   const VolumeId other_id = create_volume("other");
   move_mirror(other_id, NodeId(1), NodeId(3));
@@ -389,6 +377,8 @@ TEST_F(RebuildTest, MissingServerBlocksOnlyItsVolumesUntilItIsRemoved) {
   EXPECT_EQ(get_code("is_operator: true remove_server {server_name: 'server-2' is_forced: true}"),
             StatusCode::kOk);
   world_.run_for(15s);
+  EXPECT_THAT(get_volume("v").health_reason(), testing::HasSubstr("rebuild accept"));
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   EXPECT_THAT(get_node(NodeId(1)).last_registered.unconfirmed_volume_ids(), testing::IsEmpty());
   EXPECT_EQ(get_volume("v").config().volume_id(), id);
   EXPECT_EQ(get_volume("v").health(), pb::Volume::DEGRADED);
@@ -432,6 +422,73 @@ TEST_F(RebuildTest, VolumeThatAServerBringsBackYieldsItsReusedName) {
   world_.run_for(15s);
   EXPECT_EQ(get_volume("v").config().volume_id(), new_id);
   EXPECT_EQ(get_volume(fmt::format("v-{:016x}", old_id)).config().volume_id(), old_id);
+}
+
+TEST_F(RebuildTest, PairWithARestartedMemberWaitsForTheOperator) {
+  const VolumeId id = create_volume("v");
+  const VolumeId other_id = create_volume("other");
+  move_mirror(other_id, NodeId(1), NodeId(3));
+  get_node(NodeId(2)).is_restart = true;
+  lose_etcd();
+  EXPECT_EQ(get_volume("other").health(), pb::Volume::HEALTHY);
+  EXPECT_THAT(get_volume("v").health_reason(), testing::HasSubstr("rebuild accept"));
+
+  // The process has registered by the time that a late server resumes the rebuild.
+  get_node(NodeId(2)).is_restart = false;
+  get_node(NodeId(2)).unchecked_volume_ids = {id};
+  nodes_.emplace_back(world_, NodeId(5), "server-5").mark.set_incarnation(1);
+  nodes_.back().reconnect();
+  world_.run_for(15s);
+  EXPECT_GT(nodes_.back().counter_floor, 0);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
+}
+
+TEST_F(RebuildTest, OutdatedRecordTakesNoNameForGood) {
+  const VolumeId old_id = create_volume("old");
+  world_.run_for(2s);
+  const VolumeId new_id = create_volume("v");
+  move_mirror(new_id, NodeId(1), NodeId(3));
+  move_mirror(new_id, NodeId(3), NodeId(4));
+  for (const NodeId node_id : {NodeId(1), NodeId(2)}) get_node(node_id).configs.erase(new_id);
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  call_for_volume("volume {name: 'v'} update_volume {name: 'bad'}");
+  call_for_volume("volume {name: 'old'} update_volume {name: 'v'}");
+  world_.run_for(1s);
+  // With a restarted member, both records are unconfirmed at first.
+  for (const bool is_restart : {false, true}) {
+    get_node(NodeId(1)).is_restart = is_restart;
+    for (const NodeId node_id : {NodeId(3), NodeId(4)}) get_node(node_id).process.pause();
+    lose_etcd(backup);
+    for (const NodeId node_id : {NodeId(3), NodeId(4)}) get_node(node_id).process.resume();
+    world_.run_for(15s);
+    EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+    EXPECT_EQ(get_volume("v").config().volume_id(), old_id);
+    EXPECT_EQ(get_volume("bad").config().volume_id(), new_id);
+  }
+}
+
+TEST_F(RebuildTest, ForcedRemovalOfARunningServerGivesUpOnlyItsFailedDisk) {
+  FakeNode& second_disk = nodes_.emplace_back(world_, NodeId(5), "server-4");
+  second_disk.description.set_shard_index(1);
+  second_disk.description.mutable_member()->set_address("server-4:2");
+  second_disk.reconnect();
+  world_.run_for(2s);
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  second_disk.process.crash();
+  lose_etcd(backup);
+  EXPECT_THAT(get_zone_status().notices(),
+              testing::Contains(testing::HasSubstr("runs without one of its disks")));
+  EXPECT_EQ(get_code("is_operator: true remove_server {server_name: 'server-4'}"),
+            StatusCode::kFailedPrecondition);
+  force_removal(NodeId(4));
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  const NodeTable& nodes = get_leader().controller.get_term()->get_zone().nodes;
+  EXPECT_TRUE(nodes.is_in_service(NodeId(4)));
+  EXPECT_FALSE(nodes.is_in_service(NodeId(5)));
+  EXPECT_EQ(get_code("is_operator: true remove_server {server_name: 'server-4' is_forced: true}"),
+            StatusCode::kFailedPrecondition);
 }
 
 }  // namespace

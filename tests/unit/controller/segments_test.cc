@@ -262,9 +262,12 @@ TEST_F(SegmentsTest, PromotionReplacesOneSegmentAndFencesTheOthers) {
                 .kept_copies(0)
                 .segment_index(),
             1);
-  const pb::Volume volume = call_for_volume(
+  const char* promotion =
       "is_operator: true volume {name: 'v'} "
-      "promote_copy {server_name: 'server-1' last_sequence: 7 segment_index: 1}");
+      "promote_copy {server_name: 'server-1' last_sequence: 7 segment_index: 1}";
+  ASSERT_EQ(get_code(promotion), StatusCode::kFailedPrecondition);
+  force_removal(NodeId(4));
+  const pb::Volume volume = call_for_volume(promotion);
   EXPECT_EQ(volume.segments(1).config().primary().server_name(), "server-1");
   EXPECT_EQ(get_stored_config(2).history_id(), 0);
   EXPECT_EQ(get_stored_config(2).attachment_secret(), "");

@@ -59,7 +59,7 @@ TEST_F(UndeleteTest, UndeleteNeedsAMemberAndKeepsAPendingFence) {
   call_for_volume("volume {name: 'v'} attach_volume {host: 'h'}");
   for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).process.pause();
   EXPECT_FALSE(call("volume {name: 'v'} detach_volume {is_forced: true}").ok());
-  call_for_volume(kSoftDelete);
+  EXPECT_EQ(get_reason(call(kSoftDelete).status()), pb::Error::OPERATION_PENDING);
   EXPECT_EQ(get_reason(call(kUndelete).status()), pb::Error::OPERATION_PENDING);
   EXPECT_TRUE(get_volume("w").is_attached());
   get_node(NodeId(1)).process.resume();

@@ -1,0 +1,227 @@
+#include "controller/hint_manager.h"
+
+#include "common/injected_bug.h"
+#include "controller/completion_counter.h"
+#include "controller/snapshot_summary.h"
+#include "protocol/error.h"
+#include "protocol/segment_layout.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::size_t kRequiredCopyCount = 2;
+constexpr Duration kHintRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kHintScanInterval = std::chrono::seconds(1);
+constexpr std::size_t kMaxScannedHintCount = 1000;
+
+// A record that a rebuild has made for a volume's segments may have no members.
+std::set<NodeId> collect_member_ids(const pb::VolumeRecord& record) {
+  std::set<NodeId> ids{NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())};
+  ids.erase(NodeId());
+  return ids;
+}
+
+Status make_unstored_error(const ZoneState& zone, const pb::VolumeRecord& record,
+                           const char* action) {
+  return add_reason(
+      make_error(StatusCode::kUnavailable,
+                 "the {} of volume {} is recorded, and could be lost with etcd until {} and {} "
+                 "have stored it, or one of them and another server: start them, or force the "
+                 "removal of one that is lost, and repeat the request",
+                 action, record.name(),
+                 zone.nodes.get_server_name(NodeId(record.primary_node_id())),
+                 zone.nodes.get_server_name(NodeId(record.mirror_node_id()))),
+      pb::Error::OPERATION_PENDING);
+}
+
+}  // namespace
+
+HintManager::HintManager(Runtime& runtime, ZoneState& zone, NodeService& nodes,
+                         ConfigManager& configs)
+    : runtime_(runtime), zone_(zone), nodes_(nodes), scan_timer_(runtime) {
+  configs.add_observer(scope_.wrap([this](const pb::VolumeRecord& record) {
+    if (record.is_deleted() && get_segment_index(record) == 0) spread_tombstone(record);
+  }));
+  scan_timer_.start(kHintScanInterval, [this] { scan_hints(); });
+}
+
+void HintManager::store_record(VolumeId id, const char* action, Time deadline,
+                               const Completion& completion) {
+  push_to_members(id, [=, this](const MemberAnswers& answers) {
+    const pb::VolumeRecord* record = zone_.volumes.find(id);
+    if (record == nullptr || answers.stored_ids.size() == kRequiredCopyCount) return completion({});
+    // A node forgets its oldest tombstones unless they are hints.
+    const NodeSet copy_ids = record->is_deleted() ? NodeSet() : answers.stored_ids;
+    const NodeSet holder_ids =
+        choose_holders(*record, kRequiredCopyCount - copy_ids.size(), copy_ids);
+    auto on_stored = [=, this, record = *record](const NodeSet& stored_ids) {
+      const NodeSet member_ids = collect_member_ids(record);
+      if (is_durable(member_ids, answers, copy_ids.size() + stored_ids.size()))
+        return completion({});
+      // A blocked call fails at once, so that it does not occupy one of the API's slots.
+      const bool may_progress =
+          stored_ids != holder_ids || std::ranges::any_of(member_ids, [&](NodeId member_id) {
+            return !answers.acknowledged_ids.contains(member_id) &&
+                   zone_.nodes.get_node(member_id).liveness != Liveness::kDown;
+          });
+      if (!may_progress || runtime_.get_time() >= deadline)
+        return completion(make_unstored_error(zone_, record, action));
+      runtime_.schedule(kHintRetryDelay,
+                        scope_.wrap([=, this] { store_record(id, action, deadline, completion); }));
+    };
+    store_hints(id, holder_ids, std::move(on_stored));
+  });
+}
+
+bool HintManager::is_durable(const NodeSet& member_ids, const MemberAnswers& answers,
+                             std::size_t copy_count) const {
+  // Two members that are only cut off would confirm their config to a rebuild that the holders of
+  // the hints are late for. One that has restarted confirms nothing until all have reported.
+  if (answers.acknowledged_ids.empty() && !member_ids.empty() &&
+      std::ranges::none_of(member_ids, [this](NodeId id) { return zone_.has_stopped(id); })) {
+    return false;
+  }
+  return copy_count >= kRequiredCopyCount || !can_store_hints() ||
+         std::ranges::all_of(member_ids, [&](NodeId id) {
+           return answers.stored_ids.contains(id) || is_out_of_service(id);
+         });
+}
+
+void HintManager::store_second_copy(VolumeId id, NodeId member_id,
+                                    absl::AnyInvocable<void(bool)> on_done) {
+  store_hints(id, choose_holders(*zone_.volumes.find(id), 1, {member_id}),
+              [on_done = std::move(on_done)](const NodeSet& stored_ids) mutable {
+                on_done(!stored_ids.empty());
+              });
+}
+
+bool HintManager::can_store_hints() const {
+  return zone_.feature_level >= FeatureLevel::kLevel3 && !is_bug_injected("skip_hints");
+}
+
+void HintManager::push_config(VolumeId id, const NodeSet& node_ids, NodesCallback on_done) {
+  const auto acknowledged_ids = std::make_shared<NodeSet>();
+  CompletionCounter counter(scope_.wrap([acknowledged_ids, on_done = std::move(on_done)]() mutable {
+    on_done(std::move(*acknowledged_ids));
+  }));
+  for (const NodeId node_id : node_ids) {
+    nodes_.get_channel(node_id).fence(
+        id, [acknowledged_ids, node_id,
+             count_down = counter.add_callback()](bool is_acknowledged) mutable {
+          if (is_acknowledged) acknowledged_ids->insert(node_id);
+          count_down();
+        });
+  }
+  counter.finish();
+}
+
+void HintManager::push_to_members(VolumeId id, absl::AnyInvocable<void(MemberAnswers)> on_done) {
+  const pb::VolumeRecord* record = zone_.volumes.find(id);
+  if (record == nullptr) return on_done({});
+  push_config(id, collect_member_ids(*record),
+              [this, id, is_deleted = record->is_deleted(),
+               on_done = std::move(on_done)](const NodeSet& acknowledged_ids) mutable {
+                MemberAnswers answers{acknowledged_ids, acknowledged_ids};
+                // A node without the replica acknowledges a config that it has not stored.
+                std::erase_if(answers.stored_ids, [&](NodeId node_id) {
+                  return !is_deleted && zone_.nodes.get_node(node_id).get_condition(id) ==
+                                            pb::ReplicaCondition::UNUSABLE;
+                });
+                on_done(std::move(answers));
+              });
+}
+
+void HintManager::store_hints(VolumeId id, const NodeSet& node_ids, NodesCallback on_done) {
+  const pb::VolumeConfig hint = make_hint(*zone_.volumes.find(id));
+  for (const NodeId node_id : node_ids) {
+    zone_.hints.add_hint(node_id, hint);
+    nodes_.get_channel(node_id).push_hint(hint);
+  }
+  push_config(id, node_ids, std::move(on_done));
+}
+
+// The search starts at the volume's random id, so a later change finds the same holders.
+HintManager::NodeSet HintManager::choose_holders(const pb::VolumeRecord& record, std::size_t count,
+                                                 const NodeSet& excluded_ids) const {
+  NodeSet holder_ids;
+  if (!can_store_hints()) return holder_ids;
+  const pb::VolumeConfig hint = make_hint(record);
+  std::set<std::string> server_names;
+  for (const NodeId id : excluded_ids) server_names.insert(zone_.nodes.get_server_name(id));
+  const auto& nodes = zone_.nodes.get_nodes();
+  auto entry = nodes.lower_bound(NodeId(record.volume_id()));
+  for (std::size_t index = 0; index < nodes.size() && holder_ids.size() < count; ++index, ++entry) {
+    if (entry == nodes.end()) entry = nodes.begin();
+    const auto& [id, node] = *entry;
+    if (node.is_up() && zone_.hints.has_room(id, hint) &&
+        server_names.insert(node.get_member().server_name()).second) {
+      holder_ids.insert(id);
+    }
+  }
+  return holder_ids;
+}
+
+pb::VolumeConfig HintManager::make_hint(const pb::VolumeRecord& record) const {
+  pb::VolumeConfig hint;
+  if (!record.is_deleted()) {
+    fill_stored_config(zone_, record, hint);
+    return hint;
+  }
+  hint.set_volume_id(record.volume_id());
+  hint.set_version(record.version());
+  hint.set_is_deleted(true);
+  return hint;
+}
+
+bool HintManager::is_out_of_service(NodeId id) const { return !zone_.nodes.is_in_service(id); }
+
+// A backup of etcd may still list the volume when both of its members have new disks.
+void HintManager::spread_tombstone(const pb::VolumeRecord& record) {
+  for (const NodeId id : choose_holders(record, kRequiredCopyCount, collect_member_ids(record)))
+    nodes_.get_channel(id).push_config(VolumeId(record.volume_id()));
+}
+
+void HintManager::scan_hints() {
+  scan_timer_.start(kHintScanInterval, [this] { scan_hints(); });
+  const auto& hints = zone_.hints.get_hints();
+  for (std::size_t count = std::min(hints.size(), kMaxScannedHintCount);
+       count > 0 && !hints.empty(); --count) {
+    const auto next = hints.upper_bound(last_scanned_id_);
+    last_scanned_id_ = (next != hints.end() ? next : hints.begin())->first;
+    release_if_stored(last_scanned_id_);
+  }
+}
+
+void HintManager::release_if_stored(VolumeId id) {
+  const pb::VolumeRecord* record = zone_.volumes.find(id);
+  if (record == nullptr) {
+    if (!zone_.may_lack_volumes()) release_hints(id);
+    return;
+  }
+  NodeSet member_ids = collect_member_ids(*record);
+  if (record->is_deleted()) {
+    // A rebuilt tombstone may not name the last members.
+    if (zone_.may_lack_volumes()) return;
+    std::erase_if(member_ids, [this](NodeId node_id) { return is_out_of_service(node_id); });
+  }
+  const auto can_store = [&](NodeId node_id) {
+    const NodeState& member = zone_.nodes.get_node(node_id);
+    return member.is_up() &&
+           (record->is_deleted() || member.get_condition(id) != pb::ReplicaCondition::UNUSABLE);
+  };
+  if (record->is_unconfirmed() || !std::ranges::all_of(member_ids, can_store)) return;
+  push_to_members(
+      id, [this, id, member_ids, version = record->version()](const MemberAnswers& answers) {
+        const pb::VolumeRecord* current = zone_.volumes.find(id);
+        if (current != nullptr && current->version() == version && answers.stored_ids == member_ids)
+          release_hints(id);
+      });
+}
+
+// A holder that misses the release reports its hint again.
+void HintManager::release_hints(VolumeId id) {
+  for (const auto& [node_id, size] : zone_.hints.extract_hints(id))
+    nodes_.get_channel(node_id).push_hint_release(id);
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "controller/config_manager.h"
+
+namespace bulkhead {
+
+// Has two servers store a volume's record, so that a change outlives the loss of etcd together with
+// one server. Those are the members of its first pair. While one of them is away, another node
+// stores the config as a *hint* and reports it to a rebuild. See docs/etcd-recovery.md.
+class HintManager {
+ public:
+  using Completion = std::function<void(const Status&)>;
+
+  HintManager(Runtime& runtime, ZoneState& zone, NodeService& nodes, ConfigManager& configs);
+
+  // Calls back, possibly at once, when a rebuild would find the published record. Otherwise the
+  // reason is OPERATION_PENDING: `deadline` has passed, or too few servers are up. `action` names
+  // the change in that error.
+  void store_record(VolumeId id, const char* action, Time deadline, const Completion& completion);
+  // For a record that only the member `member_id` has stored. Calls back with whether a second
+  // server has too.
+  void store_second_copy(VolumeId id, NodeId member_id, absl::AnyInvocable<void(bool)> on_done);
+  [[nodiscard]] bool can_store_hints() const;
+
+ private:
+  using NodeSet = std::set<NodeId>;
+  using NodesCallback = absl::AnyInvocable<void(NodeSet)>;
+  struct MemberAnswers {
+    NodeSet acknowledged_ids;
+    NodeSet stored_ids;  // Those of them that have a usable replica.
+  };
+
+  // Calls back with the nodes that have acknowledged the volume's config.
+  void push_config(VolumeId id, const NodeSet& node_ids, NodesCallback on_done);
+  void push_to_members(VolumeId id, absl::AnyInvocable<void(MemberAnswers)> on_done);
+  void store_hints(VolumeId id, const NodeSet& node_ids, NodesCallback on_done);
+  // Up to `count` nodes that are up and have room for the hint, each of another server than the
+  // rest and than `excluded_ids`.
+  [[nodiscard]] NodeSet choose_holders(const pb::VolumeRecord& record, std::size_t count,
+                                       const NodeSet& excluded_ids) const;
+  [[nodiscard]] pb::VolumeConfig make_hint(const pb::VolumeRecord& record) const;
+  [[nodiscard]] bool is_out_of_service(NodeId id) const;
+  [[nodiscard]] bool is_durable(const NodeSet& member_ids, const MemberAnswers& answers,
+                                std::size_t copy_count) const;
+  void spread_tombstone(const pb::VolumeRecord& record);
+  void scan_hints();
+  void release_if_stored(VolumeId id);
+  void release_hints(VolumeId id);
+
+  Runtime& runtime_;
+  ZoneState& zone_;
+  NodeService& nodes_;
+  VolumeId last_scanned_id_;
+  Timer scan_timer_;
+  CallbackScope scope_;
+};
+
+}  // namespace bulkhead

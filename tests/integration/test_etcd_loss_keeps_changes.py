@@ -1,0 +1,176 @@
+"""A fence, an attach, a deletion or a promotion that has succeeded outlives the loss of etcd."""
+
+import nbd
+import pytest
+
+from harness import MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+from harness.etcd_loss import (
+    accept_rebuild, list_backup_arguments, list_names, lose_etcd, restore_etcd)
+from harness.nbd_client import poll_command
+
+OLD_BLOCK = generate_data(4096, seed=1)
+NEW_BLOCK = generate_data(4096, seed=2)
+
+
+def create_attached_volume(cluster):
+    """Returns the primary, the mirror, and a handle that has written OLD_BLOCK."""
+    volume = cluster.create_volume("db", MIB)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, OLD_BLOCK)
+    return volume["primary"], volume["mirror"], handle
+
+
+def back_up_etcd(cluster, tmp_path):
+    cluster.cli.run(*list_backup_arguments(cluster, "backup", tmp_path / "zone.backup"))
+    return tmp_path / "zone.backup"
+
+
+def submit_write(handle):
+    return handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(NEW_BLOCK)), 0)
+
+
+def list_snapshot_names(cluster):
+    return [entry["name"] for entry in cluster.cli.run("snapshot", "list", "a/db")["snapshots"]]
+
+
+@pytest.mark.parametrize("has_second_server", [True, False])
+def test_fenced_host_stays_fenced_without_the_member_that_stored_it(
+        start_cluster, tmp_path, has_second_server):
+    cluster = start_cluster(servers_per_zone=3, agents=2)
+    cluster.set_budget("0")  # The mirror stays a member.
+    primary, mirror, fenced_handle = create_attached_volume(cluster)
+    (spare,) = set(list_names(cluster, "server")) - {primary, mirror}
+    fenced_agent, other_agent = list_names(cluster, "agent")
+    other_cli = cluster.create_cli_for_agent(other_agent)
+    backup_path = back_up_etcd(cluster, tmp_path)
+    stopped_servers = [mirror] if has_second_server else [mirror, spare]
+    cluster.kill_processes(*stopped_servers)
+    cluster.pause_processes(fenced_agent)
+    other_cli.run("volume", "detach", "a/db", "--force")
+
+    cluster.kill_processes(primary)
+    lose_etcd(cluster)
+    restore_etcd(cluster, backup_path, *stopped_servers)
+    accept_rebuild(cluster, primary)
+    cluster.set_budget("20%")
+    cluster.resume_processes(fenced_agent)
+    with pytest.raises(nbd.Error):
+        poll_command(fenced_handle, submit_write(fenced_handle), 30)
+    assert cluster.get_volume("db")["attached_host"] is None
+
+
+def test_attach_that_no_member_has_seen_outlives_etcd(cluster, tmp_path):
+    volume = cluster.create_volume("db", MIB)
+    cluster.wait_for_health("db")
+    backup_path = back_up_etcd(cluster, tmp_path)
+    members = volume["primary"], volume["mirror"]
+    cluster.kill_processes(*members)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    cookie = submit_write(handle)
+
+    lose_etcd(cluster)
+    restore_etcd(cluster, backup_path, *members)
+    accept_rebuild(cluster)
+    assert poll_command(handle, cookie, 30)
+    assert read_range(handle, 4096) == NEW_BLOCK
+
+
+def test_deletions_that_a_member_has_missed_outlive_etcd(cluster):
+    cluster.set_budget("0")  # The mirror stays a member.
+    _, mirror, _ = create_attached_volume(cluster)
+    for name in ("deleted", "kept"):
+        cluster.cli.run("snapshot", "create", f"a/db@{name}")
+    purged = cluster.create_volume("purged", MIB)
+    stopped_servers = {purged["primary"], purged["mirror"]}
+    cluster.wait_for_health("purged")
+    cluster.kill_processes(*stopped_servers)
+    cluster.cli.run("volume", "delete", "a/purged", "--purge")
+    cluster.cli.run("snapshot", "delete", "a/db@deleted")
+    if mirror not in stopped_servers:
+        cluster.kill_processes(mirror)
+
+    lose_etcd(cluster)
+    restore_etcd(cluster, None, *stopped_servers | {mirror})
+    accept_rebuild(cluster)
+    cluster.wait_for_health("db")
+    assert [volume["name"] for volume in cluster.cli.run("volume", "list")["volumes"]] == ["db"]
+    assert list_snapshot_names(cluster) == ["kept"]
+
+
+@pytest.mark.parametrize("segment_options", [(), ("--segment-size", "512KiB")])
+def test_restore_lists_only_the_later_snapshot_of_a_name(cluster, tmp_path, segment_options):
+    cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", MIB, *segment_options)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, OLD_BLOCK)
+    for name in ("monday", "daily"):
+        cluster.cli.run("snapshot", "create", f"a/db@{name}")
+    backup_path = back_up_etcd(cluster, tmp_path)
+    for name in ("monday", "daily"):
+        cluster.cli.run("snapshot", "delete", f"a/db@{name}")
+    write_range(handle, NEW_BLOCK)
+    cluster.cli.run("snapshot", "create", "a/db@daily")
+
+    lose_etcd(cluster)
+    restore_etcd(cluster, backup_path)
+    accept_rebuild(cluster)
+    assert list_snapshot_names(cluster) == ["daily"]
+    attachment = cluster.cli.run("volume", "attach", "a/db@daily", "--read-only")
+    assert read_range(connect_nbd(attachment["nbd_uri"]), 4096) == NEW_BLOCK
+    cluster.cli.run("snapshot", "create", "a/db@monday")
+
+
+def test_pair_that_a_promotion_replaced_never_serves_again(start_cluster):
+    cluster = start_cluster(agents=2)
+    _, former_member, old_handle = create_attached_volume(cluster)
+    cluster.kill_processes(former_member)
+    write_range(old_handle, OLD_BLOCK)
+    volume = cluster.wait_for_health("db", excluded_server=former_member)
+    lost_members = volume["primary"], volume["mirror"]
+    old_agent, new_agent = list_names(cluster, "agent")
+    cluster.pause_processes(*lost_members, old_agent)
+    cluster.start_processes(former_member)
+    promotion = ("volume", "promote", "a/db", "--from", former_member, "--accept-data-loss")
+    wait_until(lambda: "may only be cut off" in cluster.cli.run_failing(*promotion),
+               "the promotion names the silent members", 60)
+
+    cluster.kill_processes(*lost_members)
+    removal = cluster.cli.try_run("server", "remove", lost_members[0], "--zone", "a", "--force")
+    assert "must be powered off" in removal.stderr
+    cluster.cli.run(*promotion)
+    attachment = cluster.create_cli_for_agent(new_agent).run("volume", "attach", "a/db")
+    handle = connect_nbd(attachment["nbd_uri"])
+    write_range(handle, NEW_BLOCK, 4096)
+    volume = cluster.wait_for_health("db")
+
+    new_members = volume["primary"], volume["mirror"]
+    cluster.kill_processes(*new_members)
+    lose_etcd(cluster)
+    restore_etcd(cluster, None, *lost_members)
+    cluster.resume_processes(old_agent)
+    cookie = submit_write(old_handle)
+    wait_until(lambda: "rebuild accept" in cluster.cli.try_run("volume", "show", "a/db").stdout,
+               "the former pair has reported", 60)
+    assert not poll_command(old_handle, cookie, 2)
+
+    cluster.start_processes(*new_members)
+    accept_rebuild(cluster)
+    with pytest.raises(nbd.Error):
+        poll_command(old_handle, cookie, 30)
+    assert read_range(handle, 8192) == OLD_BLOCK + NEW_BLOCK
+
+
+def test_failed_disk_of_a_running_server_can_be_given_up(start_cluster, tmp_path):
+    cluster = start_cluster(servers_per_zone=3, disks=2)
+    server = cluster.list_processes("server")[0]
+    backup_path = back_up_etcd(cluster, tmp_path)
+    cluster.stop_processes(server.name)
+    (server.data_directory / "disk-2").unlink()
+    lose_etcd(cluster)
+    restore_etcd(cluster, backup_path, server.name)
+    accept = ("rebuild", "accept", "--zone", "a")
+    wait_until(lambda: "without one of its disks" in cluster.cli.run_failing(*accept),
+               "the refusal names the disk", 60)
+    assert "keeps running" in cluster.cli.run_text(
+        "server", "remove", server.name, "--zone", "a", "--force")
+    accept_rebuild(cluster)
+    cluster.create_volume("db", MIB)

@@ -1,0 +1,219 @@
+#include <gmock/gmock.h>
+
+#include "controller/etcd_keys.h"
+#include "protocol/error.h"
+#include "tests/unit/controller/test_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Nodes 1 and 2 are the members.
+class HintTest : public ZoneTest {
+ protected:
+  static constexpr char kAttach[] = "volume {name: 'v'} attach_volume {host: 'h' agent_id: 'a'}";
+  static constexpr char kFence[] = "volume {name: 'v'} detach_volume {is_forced: true}";
+  static constexpr char kPurge[] = "idempotency_key: 'k' volume {name: 'v'} delete_volume {}";
+
+  // The nodes miss everything until resume_nodes().
+  void cut_off_nodes(std::initializer_list<std::uint64_t> ids) {
+    for (const std::uint64_t id : ids) {
+      get_node(NodeId(id)).process.pause();
+      world_.get_fabric().reset_connections(fmt::format("server-{}", id));
+    }
+    world_.run_for(10s);
+  }
+  void resume_nodes(std::initializer_list<std::uint64_t> ids) {
+    for (const std::uint64_t id : ids) get_node(NodeId(id)).process.resume();
+  }
+  // The controller sees the node stop. It is a new process after resume_nodes().
+  void stop_node(NodeId id) {
+    FakeNode& node = get_node(id);
+    node.is_stopped = true;
+    world_.run_for(1s);
+    node.is_stopped = false;
+    node.is_restart = true;
+    cut_off_nodes({id});
+  }
+  void lose_etcd_and_primary(std::initializer_list<std::uint64_t> returning_ids) {
+    get_node(NodeId(1)).process.power_off();
+    roll_back_etcd({{kRebuildKey, ""}});
+    world_.run_for(3s);
+    resume_nodes(returning_ids);
+    world_.run_for(15s);
+    force_removal(NodeId(1));
+    EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  }
+  std::size_t count_hints() {
+    std::size_t count = 0;
+    for (const FakeNode& node : nodes_) count += node.hints.size();
+    return count;
+  }
+  StatusCode locate_attachment(const pb::VolumeConfig& config) {
+    pb::ControllerRequest request;
+    request.mutable_volume()->set_volume_id(id_);
+    request.mutable_locate_volume()->set_attachment_number(config.attachment_number());
+    request.mutable_locate_volume()->set_attachment_secret(config.attachment_secret());
+    return get_code(request.ShortDebugString());
+  }
+
+  const VolumeId id_ = create_volume("v");
+};
+
+TEST_F(HintTest, HealthyPairNeedsNone) {
+  call_for_volume(kAttach);
+  for (const NodeId id : {NodeId(1), NodeId(2)})
+    EXPECT_EQ(get_node(id).configs.at(id_).attached_host(), "h");
+  call_for_volume(kFence);
+  call_for_volume(kPurge);
+  EXPECT_EQ(count_hints(), 0);
+}
+
+TEST_F(HintTest, FenceAndNextAttachOutliveEtcdAndTheOnlyMemberThatStoredThem) {
+  const pb::VolumeConfig fenced = call_for_volume(kAttach).config();
+  cut_off_nodes({2});
+  call_for_volume(kFence);
+  const pb::VolumeConfig attached = call_for_volume(kAttach).config();
+  lose_etcd_and_primary({2});
+  EXPECT_EQ(locate_attachment(fenced), StatusCode::kPermissionDenied);
+  EXPECT_EQ(locate_attachment(attached), StatusCode::kOk);
+  EXPECT_EQ(get_node(NodeId(2)).configs.at(id_).attachment_secret(), attached.attachment_secret());
+}
+
+TEST_F(HintTest, SurvivorServesNobodyWhileTheHolderOfTheFenceIsLate) {
+  call_for_volume(kAttach);
+  cut_off_nodes({2});
+  call_for_volume(kFence);
+  for (const NodeId id : {NodeId(3), NodeId(4)}) get_node(id).process.pause();
+  get_node(NodeId(1)).process.power_off();
+  roll_back_etcd({{kRebuildKey, ""}});
+  world_.run_for(3s);
+  resume_nodes({2});
+  world_.run_for(15s);
+  force_removal(NodeId(1));
+  EXPECT_THAT(get_node(NodeId(2)).last_registered.unconfirmed_volume_ids(),
+              testing::ElementsAre(id_));
+
+  resume_nodes({3, 4});
+  world_.run_for(15s);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_FALSE(get_volume("v").is_attached());
+}
+
+TEST_F(HintTest, RebuildEndsAnAttachmentThatALoneServerMayHaveFenced) {
+  const pb::VolumeConfig fenced = call_for_volume(kAttach).config();
+  cut_off_nodes({3, 4});
+  stop_node(NodeId(2));
+  call_for_volume(kFence);
+  EXPECT_EQ(get_reason(call(kAttach).status()), pb::Error::OPERATION_PENDING);
+  lose_etcd_and_primary({2, 3, 4});
+  EXPECT_EQ(locate_attachment(fenced), StatusCode::kPermissionDenied);
+  EXPECT_EQ(get_node(NodeId(2)).configs.at(id_).attachment_secret(), "");
+}
+
+TEST_F(HintTest, RebuildKeepsTheAttachmentOfASurvivorThatHasNotRestarted) {
+  const pb::VolumeConfig attached = call_for_volume(kAttach).config();
+  lose_etcd_and_primary({});
+  EXPECT_EQ(locate_attachment(attached), StatusCode::kOk);
+}
+
+TEST_F(HintTest, FenceOfALoneServerWaitsWhileItsPeerMayRun) {
+  call_for_volume(kAttach);
+  cut_off_nodes({2, 3, 4});
+  EXPECT_EQ(get_reason(call(kFence).status()), pb::Error::OPERATION_PENDING);
+  resume_nodes({3});
+  world_.run_for(3s);
+  EXPECT_FALSE(get_volume("v").is_attached());
+}
+
+TEST_F(HintTest, AttachThatNoMemberHasSeenOutlivesEtcd) {
+  stop_node(NodeId(1));
+  stop_node(NodeId(2));
+  const pb::VolumeConfig attached = call_for_volume(kAttach).config();
+  roll_back_etcd({{kRebuildKey, ""}});
+  world_.run_for(3s);
+  resume_nodes({1, 2});
+  world_.run_for(15s);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(locate_attachment(attached), StatusCode::kOk);
+  world_.run_for(3s);
+  EXPECT_EQ(count_hints(), 0);
+}
+
+TEST_F(HintTest, ClientOfALostAttachGetsAnError) {
+  const pb::VolumeConfig detached = get_node(NodeId(1)).configs.at(id_);
+  const pb::VolumeConfig attached = call_for_volume(kAttach).config();
+  for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).configs[id_] = detached;
+  lose_etcd();
+  EXPECT_EQ(locate_attachment(attached), StatusCode::kUnavailable);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(locate_attachment(attached), StatusCode::kPermissionDenied);
+}
+
+TEST_F(HintTest, DeletionWaitsWhileBothMembersMayRun) {
+  cut_off_nodes({1, 2});
+  EXPECT_EQ(get_reason(call(kPurge).status()), pb::Error::OPERATION_PENDING);
+  force_removal(NodeId(1));
+  call_for_volume(kPurge);
+}
+
+TEST_F(HintTest, PurgeOutlivesEtcdAndTheServersLatestTombstones) {
+  stop_node(NodeId(1));
+  stop_node(NodeId(2));
+  call_for_volume(kPurge);
+  world_.run_for(10s);
+  for (FakeNode& node : nodes_) node.deleted_volume_ids.clear();
+  get_node(NodeId(3)).process.power_off();
+  roll_back_etcd({{kRebuildKey, ""}});
+  world_.run_for(3s);
+  resume_nodes({1, 2});
+  world_.run_for(15s);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound);
+  EXPECT_THAT(get_node(NodeId(1)).configs, testing::IsEmpty());
+  world_.run_for(3s);
+  EXPECT_THAT(get_node(NodeId(4)).hints, testing::IsEmpty());
+}
+
+TEST_F(HintTest, PurgeOutlivesEtcdAndTheDisksOfBothMembers) {
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  call_for_volume(kPurge);
+  world_.run_for(1s);
+  for (const NodeId id : {NodeId(1), NodeId(2)}) {
+    get_node(id).process.crash();
+    nodes_.emplace_back(world_, NodeId(id + 4), fmt::format("server-{}", id));
+  }
+  world_.run_for(5s);
+  lose_etcd(backup);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound);
+}
+
+TEST_F(HintTest, NextLeaderReleasesHintsOnceTheMemberIsBack) {
+  cut_off_nodes({2});
+  call_for_volume(kAttach);
+  replace_leader();
+  world_.run_for(10s);
+  EXPECT_EQ(count_hints(), 1);
+  resume_nodes({2});
+  world_.run_for(5s);
+  EXPECT_EQ(count_hints(), 0);
+}
+
+TEST(HintTableTest, BoundsTheBytesOfANode) {
+  HintTable table;
+  pb::VolumeConfig hint;
+  hint.set_volume_id(1);
+  hint.set_name(std::string(HintTable::kMaxBytesPerNode / 2, 'x'));
+  table.add_hint(NodeId(1), hint);
+  EXPECT_TRUE(table.has_room(NodeId(1), hint));
+  hint.set_volume_id(2);
+  EXPECT_FALSE(table.has_room(NodeId(1), hint));
+  EXPECT_TRUE(table.has_room(NodeId(2), hint));
+  EXPECT_THAT(table.extract_hints(VolumeId(1)), testing::SizeIs(1));
+  EXPECT_TRUE(table.has_room(NodeId(1), hint));
+}
+
+}  // namespace
+}  // namespace bulkhead

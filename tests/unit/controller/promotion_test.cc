@@ -1,0 +1,87 @@
+#include <gmock/gmock.h>
+
+#include "protocol/error.h"
+#include "tests/unit/controller/test_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Nodes 1 and 2 are the members of an attached volume, and node 3 keeps a copy.
+class PromotionTest : public ZoneTest {
+ protected:
+  PromotionTest() {
+    call_for_volume("volume {name: 'v'} attach_volume {host: 'old'}");
+    pb::KeptCopy& copy = get_node(NodeId(3)).kept_copies[id_];
+    copy.set_volume_id(id_);
+    copy.set_last_sequence(7);
+    world_.run_for(1s);
+  }
+
+  PendingReply start_promotion() {
+    return start_call(
+        "is_operator: true idempotency_key: 'p' volume {name: 'v'} "
+        "promote_copy {server_name: 'server-3' last_sequence: 7}");
+  }
+  Status promote_copy() { return wait_for_reply(start_promotion()).status(); }
+  Status attach_volume() { return call("volume {name: 'v'} attach_volume {host: 'new'}").status(); }
+
+  const VolumeId id_ = create_volume("v");
+};
+
+TEST_F(PromotionTest, SilentMembersNeedAForcedRemoval) {
+  for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).process.pause();
+  world_.run_for(10s);
+  const Status status = promote_copy();
+  EXPECT_EQ(status.code(), StatusCode::kFailedPrecondition);
+  EXPECT_THAT(get_message(status), testing::HasSubstr("may only be cut off"));
+  EXPECT_EQ(get_volume("v").attached_host(), "old");
+
+  force_removal(NodeId(2));
+  EXPECT_EQ(promote_copy(), Status());
+  EXPECT_EQ(attach_volume(), Status());
+}
+
+TEST_F(PromotionTest, SeenExitOfOneMemberSufficesAndOutlivesTheLeader) {
+  get_node(NodeId(1)).process.pause();
+  get_node(NodeId(2)).process.crash();
+  world_.run_for(1s);
+  replace_leader();
+  world_.run_for(10s);
+  EXPECT_EQ(promote_copy(), Status());
+  EXPECT_EQ(attach_volume(), Status());
+}
+
+TEST_F(PromotionTest, EndOfAProxiedConnectionIsNoExit) {
+  get_node(NodeId(2)).is_behind_proxy = true;
+  get_node(NodeId(2)).reconnect();
+  world_.run_for(2s);
+  get_node(NodeId(1)).process.pause();
+  get_node(NodeId(2)).process.crash();
+  world_.run_for(10s);
+  EXPECT_EQ(promote_copy().code(), StatusCode::kFailedPrecondition);
+}
+
+TEST_F(PromotionTest, NewHistoryWaitsForAMemberThatIsCutOffDuringThePromotion) {
+  FakeNode& mirror = get_node(NodeId(2));
+  mirror.set_condition(id_, pb::ReplicaCondition::UNUSABLE);
+  get_node(NodeId(1)).process.pause();
+  world_.run_for(10s);
+  mirror.process.pause();
+  EXPECT_EQ(get_reason(promote_copy()), pb::Error::OPERATION_PENDING);
+  replace_leader();
+  world_.run_for(10s);
+  EXPECT_THAT(get_message(attach_volume()), testing::HasSubstr("may only be cut off"));
+  EXPECT_EQ(get_code("volume {name: 'v'} detach_volume {is_forced: true}"),
+            StatusCode::kUnavailable);
+
+  mirror.process.resume();
+  world_.run_for(5s);
+  EXPECT_EQ(mirror.configs.at(id_).attachment_secret(), "");
+  EXPECT_EQ(promote_copy(), Status());
+  EXPECT_EQ(attach_volume(), Status());
+}
+
+}  // namespace
+}  // namespace bulkhead

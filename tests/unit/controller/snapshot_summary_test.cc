@@ -1,0 +1,112 @@
+#include "controller/snapshot_summary.h"
+
+#include <gmock/gmock.h>
+
+#include "controller/snapshot_rules.h"
+#include "tests/unit/controller/test_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::Pair;
+
+// Nodes 1 and 2 are the members.
+class SnapshotSummaryTest : public ZoneTest {
+ protected:
+  const pb::VolumeRecord& get_record() {
+    return *get_leader().controller.get_term()->get_zone().volumes.find(id_);
+  }
+  void report_snapshots(NodeId node_id, const std::vector<pb::HeldSnapshot>& snapshots) {
+    pb::SnapshotReport& report = get_node(node_id).snapshot_reports.emplace_back();
+    report.set_volume_id(id_);
+    report.set_member_epoch(get_record().epoch());
+    report.mutable_progress()->set_last_snapshot_id(last_snapshot_id_);
+    report.mutable_snapshots()->Add(snapshots.begin(), snapshots.end());
+    world_.run_for(500ms);
+  }
+  // The members report it as their only snapshot.
+  pb::HeldSnapshot create_daily_snapshot() {
+    const PendingReply reply = start_call("volume {name: 'v'} change_snapshot {name: 'daily'}");
+    world_.run_for(500ms);
+    last_snapshot_id_ = get_pending_snapshot_id(get_record());
+    pb::HeldSnapshot held;
+    held.set_snapshot_id(last_snapshot_id_);
+    held.set_cut_id(last_snapshot_id_);
+    held.mutable_label()->set_name("daily");
+    for (const NodeId id : {NodeId(1), NodeId(2)}) report_snapshots(id, {held});
+    EXPECT_EQ(wait_for_reply(reply).status(), Status());
+    return held;
+  }
+  void delete_daily_snapshot() {
+    EXPECT_EQ(get_code("volume {name: 'v'} change_snapshot {action: DELETE name: 'daily'}"),
+              StatusCode::kOk);
+  }
+  std::map<std::string, std::uint64_t> list_snapshot_ids() {
+    const auto reply = call("volume {name: 'v'} list_snapshots: true");
+    EXPECT_EQ(reply.status(), Status());
+    const pb::SnapshotList list = reply.value_or(pb::ControllerReply()).snapshot_list();
+    std::map<std::string, std::uint64_t> ids;
+    for (const auto& snapshot : list.snapshots())
+      ids[snapshot.label().name()] = snapshot.snapshot_id();
+    return ids;
+  }
+
+  const VolumeId id_ = create_volume("v");
+  std::uint64_t last_snapshot_id_ = 0;
+};
+
+TEST_F(SnapshotSummaryTest, ReusedNameWaitsForTheMembersReports) {
+  const pb::HeldSnapshot deleted = create_daily_snapshot();
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  delete_daily_snapshot();
+  const pb::HeldSnapshot later = create_daily_snapshot();
+  lose_etcd(backup);
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  for (const char* request : {"volume {name: 'v'} list_snapshots: true",
+                              "volume {name: 'v'} change_snapshot {action: REVERT name: 'daily'}",
+                              "volume {name: 'v'} change_snapshot {action: DELETE name: 'daily'}",
+                              "create_volume {name: 'clone' size_bytes: 4096 "
+                              "source_volume {name: 'v'} source_snapshot_name: 'daily'}"}) {
+    EXPECT_THAT(get_message(call(request).status()), testing::HasSubstr("have not reported"));
+  }
+  report_snapshots(NodeId(3), {deleted});
+  report_snapshots(NodeId(1), {later});
+  EXPECT_THAT(list_snapshot_ids(), ElementsAre(Pair("daily", later.snapshot_id())));
+}
+
+TEST_F(SnapshotSummaryTest, DeletionOutlivesTwoLossesOfEtcd) {
+  const pb::HeldSnapshot deleted = create_daily_snapshot();
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  delete_daily_snapshot();
+  for (const std::vector<Etcd::Entry>& entries : {backup, {}}) {
+    lose_etcd(entries);
+    EXPECT_THAT(list_snapshot_ids(), testing::IsEmpty());
+    report_snapshots(NodeId(2), {deleted});
+    EXPECT_THAT(list_snapshot_ids(), testing::IsEmpty());
+    const pb::SnapshotPlan plan = plan_snapshots(
+        get_record(), NodeId(2),
+        get_leader().controller.get_term()->get_zone().snapshots.get_report(id_, NodeId(2)));
+    EXPECT_THAT(plan.deleted_snapshot_ids(), ElementsAre(deleted.snapshot_id()));
+  }
+}
+
+TEST_F(SnapshotSummaryTest, SnapshotThatNoMemberHoldsEndsTheWaitAndIsNotDeleted) {
+  const pb::HeldSnapshot held = create_daily_snapshot();
+  lose_etcd();
+  for (const NodeId id : {NodeId(1), NodeId(2)}) report_snapshots(id, {});
+  EXPECT_THAT(list_snapshot_ids(), testing::IsEmpty());
+  report_snapshots(NodeId(3), {held});
+  EXPECT_THAT(list_snapshot_ids(), ElementsAre(Pair("daily", held.snapshot_id())));
+}
+
+TEST_F(SnapshotSummaryTest, UnconfirmedVolumeListsNothing) {
+  create_daily_snapshot();
+  get_node(NodeId(2)).is_restart = true;
+  lose_etcd(read_all_keys());
+  EXPECT_EQ(get_code("volume {name: 'v'} list_snapshots: true"), StatusCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace bulkhead
