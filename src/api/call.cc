@@ -78,6 +78,7 @@ pb::ControllerRequest RoutedCall::make_controller_request() const {
     result.set_idempotency_key(idempotency_key.empty()
                                    ? fmt::format("{:016x}", context.runtime.get_random())
                                    : idempotency_key);
+    result.set_is_key_generated(idempotency_key.empty());
   }
   return result;
 }

@@ -139,7 +139,8 @@ class DirectoryStore final : public ObjectStore {
          entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
-    if (!error) return names;
+    // A stray file may have the name of a directory.
+    if (!error || error == std::errc::not_a_directory) return names;
     return make_system_error(error.value(), "cannot list {}", path.string());
   }
 

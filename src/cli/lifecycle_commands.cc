@@ -65,8 +65,12 @@ Result<json> fetch_deleted_volumes(const CliSession& session, const std::string&
   return volumes;
 }
 
-// The API target of the deleted volume NAME, followed by `suffix` and any revision.
+// The API target of the deleted volume NAME, followed by `suffix` and its revision.
 Result<std::string> resolve_deleted_volume(const CliSession& session, std::string_view suffix) {
+  const auto make_target = [&](const json& volume) {
+    return fmt::format("{}{}?revision={}", get_volume_target(volume), suffix,
+                       format_field(volume, "revision"));
+  };
   std::string name = session.arguments.get_text("NAME");
   std::string zone = session.get_zone();
   const auto id = parse_volume_id(name);
@@ -82,9 +86,18 @@ Result<std::string> resolve_deleted_volume(const CliSession& session, std::strin
         "--zone is {:?}, which is not the volume's\nCorrect the name, or leave --zone out.",
         session.get_zone());
   }
-  if (id.ok()) return fmt::format("/v1/volumes/{}{}", encode_url_component(name), suffix);
   BULKHEAD_ASSIGN_OR_RETURN(
-      volumes, fetch_deleted_volumes(session, zone, "&name=" + encode_url_component(name)));
+      volumes,
+      fetch_deleted_volumes(session, zone, id.ok() ? "" : "&name=" + encode_url_component(name)));
+  if (id.ok()) {
+    const auto volume =
+        std::ranges::find(volumes, format_volume_id(zone, id->number),
+                          [](const json& entry) { return format_field(entry, "id"); });
+    if (volume != volumes.end()) return make_target(*volume);
+    // With a revision that no volume has, a purge succeeds only for one that is already purged.
+    if (suffix.empty()) return fmt::format("/v1/volumes/{}?revision=1", encode_url_component(name));
+    volumes.clear();
+  }
   if (volumes.empty()) {
     return make_error(StatusCode::kNotFound,
                       "no volume {:?} can be restored or purged\n`bulkhead volume list-deleted` "
@@ -96,14 +109,12 @@ Result<std::string> resolve_deleted_volume(const CliSession& session, std::strin
     return make_error(StatusCode::kInvalidArgument,
                       "several zones have a deleted volume {:?}\nName it as ZONE/NAME.", name);
   }
-  return fmt::format("{}{}?revision={}", get_volume_target(volume), suffix,
-                     format_field(volume, "revision"));
+  return make_target(volume);
 }
 
 Status purge_deleted_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(target, resolve_deleted_volume(session, ""));
-  target += target.find('?') == std::string::npos ? "?purge=true" : "&purge=true";
-  BULKHEAD_ASSIGN_OR_RETURN(result, session.api.call({"DELETE", target}));
+  BULKHEAD_ASSIGN_OR_RETURN(result, session.api.call({"DELETE", target + "&purge=true"}));
   return print_result(session.arguments, result,
                       fmt::format("Purged {}.", session.arguments.get_text("NAME")));
 }

@@ -87,11 +87,25 @@ Result<std::string> describe_evacuation(const CliSession& session, const json& s
   return std::string();
 }
 
+// Without an answer from placement, the wait goes on.
+Status check_not_resumed(const CliSession& session, const json& servers) {
+  const Result<json> status = session.api.probe({"GET", session.get_zone_target("/recovery")});
+  if (!status.ok()) return {};
+  for (const json& server : servers) {
+    const json* condition = find_by_name(status->at("servers"), server.at("name"));
+    if (condition != nullptr && condition->at("mode") != "in_service") continue;
+    return make_error(StatusCode::kAborted, "{} was resumed, and is in service",
+                      format_field(server, "name"));
+  }
+  return {};
+}
+
 Status wait_for_evacuation(const CliSession& session, bool includes_mirrors) {
   for (std::string last_progress;; std::this_thread::sleep_for(kServerPollInterval)) {
     BULKHEAD_ASSIGN_OR_RETURN(servers, ServerSelection(session).fetch_servers());
     BULKHEAD_ASSIGN_OR_RETURN(progress, describe_evacuation(session, servers, includes_mirrors));
     if (progress.empty()) return {};
+    BULKHEAD_RETURN_IF_ERROR(check_not_resumed(session, servers));
     if (std::exchange(last_progress, progress) != progress) print_note(progress);
   }
 }

@@ -297,6 +297,11 @@ const pb::AppliedRequest* find_applied_request(const pb::VolumeRecord& record,
   return found == record.applied_requests().end() ? nullptr : &*found;
 }
 
+bool is_snapshot_create(const pb::ControllerRequest& request) {
+  return request.has_change_snapshot() &&
+         request.change_snapshot().action() == pb::ChangeSnapshot::CREATE;
+}
+
 void remember_request(pb::VolumeRecord& record, const pb::ControllerRequest& request) {
   const std::uint64_t fingerprint = compute_request_fingerprint(request);
   if (fingerprint == 0) return;
@@ -304,7 +309,13 @@ void remember_request(pb::VolumeRecord& record, const pb::ControllerRequest& req
     record.set_create_fingerprint(fingerprint);
   } else {
     auto& fingerprints = *record.mutable_request_fingerprints();
-    if (fingerprints.size() >= kRememberedRequestCount) fingerprints.erase(fingerprints.begin());
+    // A generated key only covers a resend by the API, and displaces no key of a caller.
+    const auto is_same_kind = [&](std::uint64_t other) {
+      const pb::AppliedRequest* entry = find_applied_request(record, other);
+      return (entry != nullptr && entry->is_key_generated()) == request.is_key_generated();
+    };
+    if (std::ranges::count_if(fingerprints, is_same_kind) >= kRememberedRequestCount)
+      fingerprints.erase(std::ranges::find_if(fingerprints, is_same_kind));
     fingerprints.Add(fingerprint);
   }
   auto& applied_requests = *record.mutable_applied_requests();
@@ -315,9 +326,15 @@ void remember_request(pb::VolumeRecord& record, const pb::ControllerRequest& req
   applied_requests.erase(
       std::remove_if(applied_requests.begin(), applied_requests.end(), is_forgotten),
       applied_requests.end());
+  const std::uint64_t body_digest = compute_body_digest(request);
+  for (pb::AppliedRequest& entry : applied_requests) {
+    if (is_snapshot_create(request) && entry.body_digest() == body_digest)
+      entry.set_is_superseded(true);
+  }
   pb::AppliedRequest& applied = *applied_requests.Add();
   applied.set_fingerprint(fingerprint);
-  applied.set_body_digest(compute_body_digest(request));
+  applied.set_body_digest(body_digest);
+  applied.set_is_key_generated(request.is_key_generated());
   applied.set_attachment_number(record.attachment_number());
 }
 
@@ -339,8 +356,14 @@ Status check_repeated_change(const pb::VolumeRecord& record, const pb::Controlle
                       "volume {} was {} after the idempotency key's call: use a new key",
                       record.name(), is_gone ? "deleted" : "restored");
   }
+  const auto* applied = find_applied_request(record, compute_request_fingerprint(request));
+  if (is_snapshot_create(request) && applied != nullptr && applied->is_superseded()) {
+    return make_error(StatusCode::kAborted,
+                      "snapshot {} of volume {} was created again after the idempotency key's "
+                      "call: use a new key",
+                      request.change_snapshot().name(), record.name());
+  }
   if (request.has_attach_volume()) {
-    const auto* applied = find_applied_request(record, compute_request_fingerprint(request));
     const pb::AttachVolume& attach = request.attach_volume();
     // The peer of a live migration comes and goes within one attachment number.
     const bool has_left = !attach.agent_id().empty() && !is_holder(record, attach) &&

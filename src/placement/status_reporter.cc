@@ -161,6 +161,7 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
 // later. Blocked tasks get no estimate.
 void StatusReporter::summarize_queue(Time now) {
   first_volume_ids_.clear();
+  waiting_volume_ids_.clear();
   estimated_seconds_.clear();
   const BandwidthLimits& limits = scheduler_.get_limits();
   const auto zone_rate = static_cast<double>(get_rate_within(limits.zone_peak_rate));
@@ -192,7 +193,8 @@ void StatusReporter::summarize_task(const Task& task, Time now) {
   summary_.set_remaining_bytes(summary_.remaining_bytes() + task.get_remaining_bytes());
   if (task.is_degraded()) summary_.set_degraded_count(summary_.degraded_count() + 1);
   if (const std::optional<Time> waiting_since = task.get_writer_waiting_since()) {
-    summary_.set_waiting_writer_count(summary_.waiting_writer_count() + 1);
+    waiting_volume_ids_.insert(task.rules.get_volume_id(task.pair_id));
+    summary_.set_waiting_writer_count(waiting_volume_ids_.size());
     summary_.set_longest_writer_wait_seconds(
         std::max(summary_.longest_writer_wait_seconds(), to_seconds(now - *waiting_since)));
   }

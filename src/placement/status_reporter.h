@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <vector>
@@ -44,6 +45,7 @@ class StatusReporter {
   RiskSurvey survey_{scheduler_};
   std::size_t forecast_cost_ = 0;
   std::vector<PairId> first_volume_ids_;
+  absl::flat_hash_set<VolumeId> waiting_volume_ids_;  // A volume's segments have one writer.
   absl::flat_hash_map<PairId, double> estimated_seconds_;
 };
 

@@ -102,6 +102,21 @@ TEST_F(RequestOrderTest, RecordRemembersABoundedNumberOfRequests) {
   EXPECT_EQ(record.applied_requests_size(), kRememberedRequestCount);
 }
 
+TEST_F(RequestOrderTest, GeneratedKeysDisplaceNoKeyOfACaller) {
+  pb::ControllerRequest request;
+  request.mutable_update_volume()->mutable_limits();
+  request.set_idempotency_key("caller");
+  const std::uint64_t fingerprint = compute_request_fingerprint(request);
+  pb::VolumeRecord record = plan_change({}, request, "")->value_or(pb::VolumeRecord());
+  request.set_is_key_generated(true);
+  for (int index = 0; index < 3 * kRememberedRequestCount; ++index) {
+    request.set_idempotency_key(std::to_string(index));
+    record = plan_change(record, request, "")->value_or(pb::VolumeRecord());
+  }
+  EXPECT_TRUE(has_applied_request(record, fingerprint));
+  EXPECT_EQ(record.applied_requests_size(), kRememberedRequestCount + 1);
+}
+
 TEST_F(RequestOrderTest, DetachWithoutEffectVoidsAnAttachInTransit) {
   const std::uint64_t revision = get_volume("v").revision();
   EXPECT_FALSE(is_outdated(revision, "detach_volume {host: 'h'}"));
