@@ -81,6 +81,10 @@ std::string describe_rebuild(const ZoneState& zone) {
       count);
 }
 
+bool can_discard_volume(const pb::VolumeRecord& record) {
+  return !record.attributes().is_protected() || record.primary_node_id() == 0;
+}
+
 Result<bool> plan_rebuild(const ZoneState& zone, const pb::ControlRebuild& request) {
   using Request = pb::ControlRebuild;
   if (request.action() == Request::START) return true;
@@ -103,7 +107,13 @@ Result<bool> plan_rebuild(const ZoneState& zone, const pb::ControlRebuild& reque
                       "the other segments and discard the volume",
                       record->name());
   }
-  if (find_unconfirmed_pair(zone.volumes, *record) != nullptr) return true;
+  if (find_unconfirmed_pair(zone.volumes, *record) != nullptr) {
+    if (is_accept || can_discard_volume(*record)) return true;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "volume {} is protected: run `bulkhead rebuild accept-volume`, and then "
+                      "unprotect and delete it",
+                      record->name());
+  }
   if (is_accept || record->is_deleted()) return false;
   return make_error(StatusCode::kFailedPrecondition,
                     "volume {} is not in doubt: use `bulkhead volume delete`", record->name());

@@ -7,6 +7,7 @@
 #include "common/volume_id.h"
 #include "controller/etcd_keys.h"
 #include "controller/node_admission.h"
+#include "controller/rebuild_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/shared_fields.h"
 #include "controller/snapshot_summary.h"
@@ -216,14 +217,20 @@ ZoneRebuilder::Volume* ZoneRebuilder::merge_config(const pb::VolumeConfig& confi
   if (config.snapshot_summary().version() > volume.snapshot_summary.version())
     volume.snapshot_summary = config.snapshot_summary();
   if (config.version() <= volume.record.version()) return &volume;
-  copy_config(config, volume.record);
   for (const pb::Member* member : {&config.primary(), &config.mirror()}) {
     NodeState& node = zone_.nodes.get_node(NodeId(member->node_id()));
+    // It has become a member after the backup, so its removal there may have been undone.
+    if (!zone_.is_rebuild_resumed && node.record.is_removed() &&
+        !is_member(volume.record, node.get_id())) {
+      node.record.clear_is_replaced();
+      node.record.clear_is_removed();
+    }
     if (node.get_member().server_name().empty()) {
       *node.record.mutable_description()->mutable_member() = *member;
       node.record.set_is_unreported(true);
     }
   }
+  copy_config(config, volume.record);
   return &volume;
 }
 
@@ -309,6 +316,13 @@ bool ZoneRebuilder::has_current_members(const Volume& volume) const {
 bool ZoneRebuilder::is_requested(pb::ControlRebuild::Action action, VolumeId id) const {
   return zone_.rebuild_request && zone_.rebuild_request->action() == action &&
          zone_.rebuild_request->volume_id() == id;
+}
+
+// This rebuild's reports may be the first to show that the volume is protected.
+bool ZoneRebuilder::is_discarded(VolumeId id) const {
+  const auto volume = volumes_.find(id);
+  return is_requested(pb::ControlRebuild::DISCARD, id) &&
+         (volume == volumes_.end() || can_discard_volume(volume->second.record));
 }
 
 // Whether an operator has declared that no server is late, and none is.
@@ -445,7 +459,7 @@ void ZoneRebuilder::settle_volume(VolumeId id, Volume& volume) {
     adopt_latest_change(volume.record);
   }
   if ((volume.record.has_layout() ? deleted_segmented_ids_ : deleted_ids_).contains(owner_id) ||
-      is_requested(pb::ControlRebuild::DISCARD, owner_id)) {
+      is_discarded(owner_id)) {
     make_tombstone(volume.record);
   } else if (is_zone_accepted() || is_bug_injected("accept_unconfirmed_config")) {
     redo_lost_cutover(volume);

@@ -67,6 +67,7 @@ class ZoneRebuilder {
   [[nodiscard]] bool is_missing(const NodeState& node) const;
   [[nodiscard]] bool has_current_members(const Volume& volume) const;
   [[nodiscard]] bool is_requested(pb::ControlRebuild::Action action, VolumeId id) const;
+  [[nodiscard]] bool is_discarded(VolumeId id) const;
   [[nodiscard]] bool is_zone_accepted() const;
   [[nodiscard]] bool is_accepted(const Volume& volume) const;
   [[nodiscard]] bool was_deleted(const Volume& volume) const;

@@ -445,6 +445,37 @@ TEST_F(RebuildTest, PairWithARestartedMemberWaitsForTheOperator) {
   EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
 }
 
+TEST_F(RebuildTest, WaitsForAServerThatHasRejoinedSinceItsRemovalInTheBackup) {
+  get_node(NodeId(2)).process.pause();
+  world_.run_for(10s);
+  force_removal(NodeId(2));
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  get_node(NodeId(2)).process.resume();
+  world_.run_for(5s);
+  create_volume("v");
+  get_node(NodeId(2)).process.pause();
+  lose_etcd(backup);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kFailedPrecondition);
+  force_removal(NodeId(2));
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::DEGRADED);
+}
+
+TEST_F(RebuildTest, DiscardsNoProtectedVolume) {
+  const VolumeId id = create_volume("v");
+  const pb::VolumeConfig unprotected = get_node(NodeId(1)).configs.at(id);
+  call_for_volume("volume {name: 'v'} update_volume {is_protected: true}");
+  world_.run_for(1s);
+  // Only the rebuild that the discard resumes hears of the protection.
+  const pb::VolumeConfig config = std::exchange(get_node(NodeId(1)).configs.at(id), unprotected);
+  get_node(NodeId(2)).process.pause();
+  lose_etcd();
+  get_node(NodeId(1)).configs[id] = config;
+  EXPECT_EQ(control_rebuild("DISCARD", id), StatusCode::kFailedPrecondition);
+  EXPECT_TRUE(get_node(NodeId(1)).configs.contains(id));
+}
+
 TEST_F(RebuildTest, OutdatedRecordTakesNoNameForGood) {
   const VolumeId old_id = create_volume("old");
   world_.run_for(2s);
