@@ -154,6 +154,24 @@ def test_every_documented_operation_refuses_an_unknown_field(operator: Api) -> N
                 assert "'revision' is unknown" in response.body["error"]["cause"], (method, path)
 
 
+def test_calls_without_a_key_displace_no_key(tenant: Api) -> None:
+    path = "/v1/volumes/" + create_volume(tenant, "data")["id"]
+    first_call = ("PATCH", path, {"limits": {"iops": 100}}, {"Idempotency-Key": "first"})
+    tenant.call(*first_call)
+    for _ in range(20):
+        tenant.call("PATCH", path, {"limits": {"iops": 200}})
+    assert tenant.call(*first_call)["limits"]["iops"] == 200
+
+
+def test_repeated_snapshot_create_returns_no_later_snapshot(tenant: Api) -> None:
+    path = f"/v1/volumes/{create_volume(tenant, 'data')['id']}/snapshots"
+    first_call = ("POST", path, {"name": "daily"}, {"Idempotency-Key": "first"})
+    assert tenant.call(*first_call) == tenant.call(*first_call)
+    tenant.call("DELETE", path + "/daily")
+    tenant.call("POST", path, {"name": "daily"})
+    assert tenant.send(*first_call).status == 409
+
+
 def test_quota_bounds_count_and_size(operator: Api, volume_name: str) -> None:
     tenant = operator.create_tenant(volume_name, quota={"volume_count": 2, "size_bytes": 3 * MIB})
     create_volume(tenant, "v1")

@@ -94,6 +94,14 @@ def test_store_is_refused_until_its_file_system_is_mounted(source, tmp_path, sub
         assert create_backup().returncode == 0
 
 
+def test_stray_file_in_a_store_hides_no_backup(source, tmp_path):
+    store = make_store(tmp_path / "store")
+    backup = source.back_up("one", store)
+    (store.directory / "tenant-acme.tar").touch()
+    listing = source.cli.run("backup", "list", "--from", store.url)
+    assert [entry["id"] for entry in listing["backups"]] == [backup["id"]]
+
+
 def test_api_makes_no_directory_for_a_store(start_cluster, tmp_path):
     directory = tmp_path / "store"
     cluster = start_cluster(servers_per_zone=2,

@@ -5,6 +5,7 @@ import subprocess
 import signal
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -219,3 +220,15 @@ def test_server_certificates_and_their_authority_are_replaced(start_cluster, tmp
     (monitor_directory / "ca.pem").write_text(old_authority)
     with pytest.raises(ssl.SSLCertVerificationError):
         read_metrics(cluster, servers[1].name)
+
+
+def test_waiting_drain_ends_when_the_server_is_resumed(cluster):
+    cli, name = cluster.cli, cluster.create_volume("data")["primary"]
+    cli.run("recovery", "pause", "--zone", "a")
+    with ThreadPoolExecutor() as executor:
+        drain = executor.submit(cli.try_run, "server", "drain", name, "--zone", "a",
+                                timeout_seconds=60)
+        wait_until(lambda: "draining" in cli.run_text("server", "list", "--zone", "a"),
+                   "the drain has begun")
+        cli.run("server", "resume", name, "--zone", "a")
+        assert "was resumed" in drain.result().stderr

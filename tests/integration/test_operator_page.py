@@ -1,6 +1,7 @@
 """The operator page in Chromium, which trusts only the region's CA."""
 
 import os
+import shlex
 
 from harness import KIB, MIB, connect_nbd, wait_until, write_range
 from harness.api import Api
@@ -171,6 +172,82 @@ def test_server_mode_is_not_guessed_while_placement_is_down(cluster):
         assert "a-server-1\tdraining" in page.get_text(".flagged")
         page.driver.refresh()
         wait_until(lambda: page.count_elements(".racks .unknown") == 4, "no server is drawn as up")
+
+
+def run_printed_command(cluster, page, selector):
+    wait_until(lambda: page.get_text(f"{selector} code"), f"{selector} shows a command")
+    program, *arguments = shlex.split(page.get_text(f"{selector} code"))
+    assert program == "bulkhead"
+    cluster.cli.run(*arguments)
+
+
+def test_stalled_segments_are_one_volume_and_the_printed_remedy_works(cluster):
+    api = Api.load(cluster.config_path)
+    volume = cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", "16MiB",
+                             "--segment-size", "1MiB")
+    first, *others = volume["segments"]
+    members = [segment[role] for segment in others for role in ("primary", "mirror")]
+    server = max({*members} - {first["primary"], first["mirror"]}, key=members.count)
+    assert members.count(server) > 1
+    cluster.set_budget("0")
+    handle = connect_nbd(cluster.attach_volume("db"))
+    cluster.kill_processes(server)
+    writes = [handle.aio_pwrite(bytes(4 * KIB), segment["offset"]) for segment in others]
+    wait_until(lambda: handle.poll(100) >= 0 and members.count(server) == sum(
+        entry["has_waiting_writer"]
+        for entry in api.call("GET", "/v1/zones/a/recovery")["entries"]), f"{writes} wait")
+    assert cluster.get_recovery_status()["waiting_writer_count"] == 1
+    with open_page(api) as page:
+        page.type_line("token", api.token)
+        page.wait_for_text(".queue", "zero budget")
+        page.wait_for_text(".stalls tbody", "db")
+        assert page.count_elements(".stalls tbody tr") == 1
+        page.type_line("query", "a/db")
+        page.wait_for_text("#results .volumes", server)
+        page.follow_link("db")
+        page.wait_for_text("#volume .figures", server)
+        run_printed_command(cluster, page, "#volume .recovery")
+        page.wait_for_text("#volume h2", "healthy")
+        assert page.list_script_errors() == []
+
+
+def test_open_view_calls_nothing_healthy_that_it_cannot_see(cluster):
+    api = Api.load(cluster.config_path)
+    deleted, volume = cluster.create_volume("deleted"), cluster.create_volume("db")
+    with open_page(api) as page:
+        page.type_line("token", api.token)
+        page.wait_for_text("#region-summary", "1 of 1 zones answer")
+        page.type_line("query", deleted["id"])
+        page.wait_for_text("#volume h2", "healthy")
+        cluster.cli.run("volume", "delete", "deleted")
+        page.wait_for_text("#volume h2", "not found")
+        page.type_line("query", " ")
+        page.wait_for_text("[data-zone=a] h2", "healthy")
+
+        controllers = [process.name for process in cluster.list_processes("controller")]
+        for route, selector, state in ((f"volume/{volume['id']}", "#volume h2 .status", "healthy"),
+                                       ("server/a/a-server-1", "#server h2 .status", "up")):
+            page.driver.execute_script("location.hash = arguments[0]", f"/{route}")
+            page.wait_for_text(selector, state)
+            cluster.pause_processes(*controllers)
+            page.wait_for_text(selector, "unknown")
+            cluster.resume_processes(*controllers)
+        assert page.list_script_errors() == []
+
+
+def test_page_names_a_blocked_drain_and_an_empty_server(start_cluster):
+    cluster = start_cluster(servers_per_zone=3)
+    api, volume = Api.load(cluster.config_path), cluster.create_volume("db")
+    (empty_server,) = {process.name for process in cluster.list_processes("server")} - {
+        volume["primary"], volume["mirror"]}
+    cluster.stop_processes(empty_server)
+    cluster.cli.run("server", "drain", volume["mirror"], "--zone", "a", "--no-wait")
+    with open_page(api) as page:
+        page.type_line("token", api.token)
+        page.wait_for_text(".flagged", "No volume has a replica on it")
+        page.wait_for_text(".flagged", "the drain may not finish: no ")
+        run_printed_command(cluster, page, ".flagged")
+        wait_until(lambda: "draining" not in page.get_text(".flagged"), "it is in service")
 
 
 # Makes each zone's real reply list 1,000 servers in racks of 20, with two racks down and

@@ -1,5 +1,6 @@
 """Undelete, protection, labels and rename."""
 
+import json
 from collections.abc import Callable
 
 from harness import MIB, Cluster, connect_nbd, generate_data, read_range, wait_until, write_range
@@ -171,3 +172,17 @@ def test_labels_protection_and_rename(shared_cluster: Cluster, volume_name: str)
     cli.run("volume", "protect", volume_id, "--undo")
     cli.run("volume", "delete", volume_id)
     assert cli.run("volume", "undelete", volume_id)["labels"] == volume["labels"]
+
+
+def test_purge_and_undelete_by_id_send_a_revision(cluster: Cluster) -> None:
+    cli, volume_id = cluster.cli, cluster.create_volume("db")["id"]
+    cli.run("volume", "delete", "db")
+    cli.run("volume", "undelete", volume_id)
+    cli.run("volume", "delete", "db")
+    for _ in range(2):
+        cli.run("volume", "delete", volume_id, "--purge")
+    assert "can be restored" in cli.run_failing("volume", "undelete", volume_id)
+    cluster.stop()
+    targets = [json.loads(line)["target"] for line in cluster.read_logs()["api-1"].splitlines()
+               if line.startswith("{")]
+    assert ["revision=" in target for target in targets if volume_id in target] == [True] * 5

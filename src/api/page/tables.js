@@ -2,15 +2,22 @@
 
 import { createCommand, createElement, createSection, createStatus, createTable, linkServer, linkTenant, linkVolume } from "./dom.js";
 import { LISTING_LIMIT } from "./feed.js";
-import { formatBytes, formatCount, formatRate, formatSeconds, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatIdentifier, formatRate, formatSeconds, formatTime } from "./format.js";
+
+// A copy that waits for one of these does not start by itself.
+const BLOCKING_REASONS = ["paused", "zero_budget", "no_space", "no_target", "space_reserved", "spread_group"];
+
+// A volume's own `primary` and `mirror` are those of its first segment.
+export const findAffectedPair = (volume) =>
+  volume.segments?.find((segment) => segment.health === volume.health) ?? volume;
 
 export function createHealthStatus(volume) {
   return createStatus({ healthy: "good", degraded: "warning" }[volume.health] ?? "bad", volume.health);
 }
 
 // `condition` is placement's entry for the server, undefined if it has none, and null if placement
-// has not answered.
-export function describeServer(zone, server, condition) {
+// has not answered. `queuedCounts` is the zone's queued_count_by_reason.
+export function describeServer(zone, server, condition, queuedCounts = {}) {
   const createServerCommand = (verb) => createCommand(`server ${verb} ${server.name} --zone ${zone}`);
   const mode = condition && condition.mode !== "in_service" ? condition.mode : null;
   const describe = (className, state, ...remedy) =>
@@ -19,7 +26,11 @@ export function describeServer(zone, server, condition) {
     return describe("impaired", "partial", "It runs, but a disk is out of service. Its log names the disk to replace.");
   }
   if (!server.is_up) {
-    return describe("down", "down", "Start it with its disk, and its volumes rejoin without a copy.");
+    if (server.primary_count + server.mirror_count > 0) {
+      return describe("down", "down", "Start it with its disk, and its volumes rejoin without a copy.");
+    }
+    return server.retention_reason ? describe("down", "down", "Start it with its disk, which the zone still needs.") :
+      describe("down", "down", "Start it, or remove it. No volume has a replica on it.");
   }
   if (server.is_resigning || condition?.is_slow) {
     return describe("impaired", server.is_resigning ? "slow disk or stopping" : "slow",
@@ -27,9 +38,15 @@ export function describeServer(zone, server, condition) {
   }
   if (condition?.is_flapping) return describe("impaired", "flapping", "Check its link and its log.");
   if (mode) {
+    const isDraining = mode === "draining";
+    const reasons = BLOCKING_REASONS.filter((reason) => queuedCounts[reason] > 0).map(formatIdentifier);
     return describe("withdrawn", mode,
       `It holds ${formatCount(condition.replica_count)} replicas, ${formatCount(condition.primary_count)} of them ` +
-      "primaries. To put it back in service, run ", createServerCommand("resume"));
+      "primaries. ",
+      isDraining && condition.replica_count > 0 && reasons.length > 0 &&
+        `Copies in the zone are blocked, so the drain may not finish: ${reasons.join(", ")}. `,
+      isDraining && server.retention_reason && `The drain is blocked: it ${server.retention_reason}. `,
+      "To put it back in service, run ", createServerCommand("resume"));
   }
   return condition === null ? describe("unknown", "up, mode unknown") : describe("up", "up");
 }
@@ -41,7 +58,8 @@ export function createVolumeTable(title, { volumes, hasMore }) {
     volumes.map((volume) => [
       linkVolume(volume.id, volume.name), linkTenant(volume.tenant), createHealthStatus(volume),
       `${formatBytes(volume.used_bytes)} of ${formatBytes(volume.size_bytes)}`,
-      linkServer(volume.zone, volume.primary), linkServer(volume.zone, volume.mirror), volume.attached_host])));
+      linkServer(volume.zone, findAffectedPair(volume).primary), linkServer(volume.zone, findAffectedPair(volume).mirror),
+      volume.attached_host])));
 }
 
 export function createBusiestTable({ volumes }) {

@@ -6,7 +6,9 @@ import {
 } from "./dom.js";
 import { Feed, LISTING_LIMIT, createVolumeFeed, fetchJson, formatPath } from "./feed.js";
 import { formatBytes, formatCount, formatIdentifier, formatRate, formatSeconds } from "./format.js";
-import { createBusiestTable, createEventTable, createHealthStatus, createVolumeTable } from "./tables.js";
+import {
+  createBusiestTable, createEventTable, createHealthStatus, createVolumeTable, findAffectedPair,
+} from "./tables.js";
 import { DETAIL_ROW_LIMIT } from "./zone.js";
 
 const OVERVIEW_ROW_LIMIT = 8;
@@ -35,7 +37,7 @@ function openZone(zones, signal, name) {
   return () => [zone.renderCard(DETAIL_ROW_LIMIT), createElement("section", { class: "card" },
     unhealthy.render((data) => createVolumeTable("Unhealthy volumes", data)),
     busiest.render(createBusiestTable), events.render(createEventTable),
-    createServerTable("Servers", zone, zone.listServers()))];
+    zone.controller.renderWithoutError(() => createServerTable("Servers", zone, zone.listServers())))];
 }
 
 function openServer(zones, signal, zoneName, name) {
@@ -46,7 +48,8 @@ function openServer(zones, signal, zoneName, name) {
   return () => {
     const server = zone.listServers().find((candidate) => candidate.name === name);
     const severity = { up: "good", down: "bad" }[server?.className] ?? "warning";
-    return createCard({ id: "server" }, `Server ${name}`, server && createStatus(severity, server.label),
+    const status = zone.controller.error ? createStatus("", "unknown") : server && createStatus(severity, server.label);
+    return createCard({ id: "server" }, `Server ${name}`, status,
       zone.controller.render(() => server ? [
         createText("remedy", server.remedy),
         createText("", server.retention_reason && `It ${server.retention_reason}.`),
@@ -62,7 +65,7 @@ function openServer(zones, signal, zoneName, name) {
 function renderRecovery(volume, entry) {
   const totalBytes = Math.max(volume.used_bytes ?? volume.size_bytes, entry.remaining_bytes, 1);
   return createSection("recovery", "Recovery", formatIdentifier(entry.purpose),
-    createText("", entry.explanation, " ", entry.suggested_command && createCommand(entry.suggested_command)),
+    createText("", entry.explanation, " ", entry.suggested_command && createElement("code", {}, entry.suggested_command)),
     entry.is_active && [
       createElement("progress", { "aria-label": "Copy", max: totalBytes, value: totalBytes - entry.remaining_bytes }),
       createText("", "From ", linkServer(volume.zone, entry.source_server), " to ",
@@ -82,7 +85,7 @@ function renderActivity({ activity, limits }) {
 
 function renderExplanation({ volume, recovery, recovery_error: error, kept_copies: copies, expected_stall_seconds: stall }) {
   const linkMembers = (pair) => [linkServer(volume.zone, pair.primary), linkServer(volume.zone, pair.mirror)];
-  const [primary, mirror] = linkMembers(volume);
+  const [primary, mirror] = linkMembers(findAffectedPair(volume));
   const segments = volume.segments ?? [];
   return [
     createText("explanation",
@@ -115,7 +118,10 @@ function openVolume(zones, signal, id) {
   const events = new Feed("event", signal, () => fetchJson(formatPath("volumes", id, "events"), EVENT_QUERY));
   return () => {
     const volume = explanation.data?.volume;
-    return createCard({ id: "volume" }, `Volume ${volume?.name ?? id}`, volume && createHealthStatus(volume),
+    const { error } = explanation;
+    const status = error ? createStatus("", error.status === 404 ? "not found" : "unknown") :
+      volume && createHealthStatus(volume);
+    return createCard({ id: "volume" }, `Volume ${volume?.name ?? id}`, status,
       explanation.render(renderExplanation), events.render(createEventTable));
   };
 }
@@ -130,15 +136,21 @@ function openTenant(zones, signal, tenant) {
       ["Used", formatBytes(totals.used_bytes)]])))]));
 }
 
-function openSearch(zones, signal, query) {
-  if (VOLUME_ID_PATTERN.test(query)) return openVolume(zones, signal, query);
+function openSearch(allZones, signal, text = "") {
+  if (VOLUME_ID_PATTERN.test(text)) return openVolume(allZones, signal, text);
+  if (text === "") return openRegion(allZones);
+  // The command line prints a volume as ZONE/NAME.
+  const namedZone = allZones.find((zone) => text.toLowerCase().startsWith(`${zone.name}/`));
+  const zones = namedZone ? [namedZone] : allZones;
+  const query = namedZone ? text.slice(namedZone.name.length + 1) : text;
   const feeds = zones.map((zone) => createVolumeFeed(signal, zone.name, { search: query }));
-  const isMatch = (text) => text.toLowerCase().includes(query.toLowerCase());
-  return () => createCard({ id: "results" }, `Search for ${query}`, null, zones.map((zone, index) => {
+  const isMatch = (name) => name.toLowerCase().includes(query.toLowerCase());
+  return () => createCard({ id: "results" }, `Search for ${text}`, null, zones.map((zone, index) => {
     const servers = zone.listServers().filter((server) => isMatch(server.name) || isMatch(server.rack));
     const title = `Servers in zone ${zone.name}${servers.length > LISTING_LIMIT ? `, of ${servers.length}` : ""}`;
     return [feeds[index].render((data) => createVolumeTable(`Volumes in zone ${zone.name}`, data)),
-      createElement("div", {}, servers.length > 0 && createServerTable(title, zone, servers.slice(0, LISTING_LIMIT)))];
+      zone.controller.renderWithoutError(() =>
+        servers.length > 0 && createServerTable(title, zone, servers.slice(0, LISTING_LIMIT)))];
   }));
 }
 

@@ -16,6 +16,9 @@ const LEGEND = {
   withdrawn: "draining or maintenance", unknown: "up, mode unknown",
 };
 
+// Placement's entries are segments. Their ids differ from their volume's only in the last ten bits.
+const getVolumeKey = (id) => BigInt(`0x${id.slice(-16)}`) >> 10n;
+
 export class Zone {
   traffic = new TrafficChart();
 
@@ -39,7 +42,8 @@ export class Zone {
   listServers() {
     const conditions = this.placement.data && new Map(this.placement.data.servers.map((entry) => [entry.name, entry]));
     return (this.controller.data?.servers ?? [])
-      .map((server) => ({ ...server, ...describeServer(this.name, server, conditions && conditions.get(server.name)) }))
+      .map((server) => ({ ...server, ...describeServer(this.name, server, conditions && conditions.get(server.name),
+        this.placement.currentData?.queued_count_by_reason) }))
       .sort((left, right) => compareNames(left.rack, right.rack) || compareNames(left.name, right.name));
   }
 
@@ -119,14 +123,14 @@ export class Zone {
     const summary = this.controller.currentData?.summary;
     const waits = this.waits.currentData;
     const entries = new Map(recovery?.entries.filter((entry) => entry.has_waiting_writer)
-      .map((entry) => [entry.volume_id, entry]));
-    const volumes = new Map(waits?.volumes.map((volume) => [volume.id, volume]));
+      .map((entry) => [getVolumeKey(entry.volume_id), entry]));
+    const volumes = new Map(waits?.volumes.map((volume) => [getVolumeKey(volume.id), volume]));
     const ids = [...new Set([...volumes.keys(), ...entries.keys()])];
     const count = Math.max(ids.length, summary?.stalled_count ?? 0, recovery?.waiting_writer_count ?? 0);
     const rows = ids.slice(0, rowLimit).map((id) => {
       const [volume, entry] = [volumes.get(id), entries.get(id)];
-      return [linkVolume(id, volume?.name), linkTenant((volume ?? entry).tenant),
-        formatSeconds(volume?.client_wait_seconds ?? entry.degraded_seconds),
+      return [linkVolume(volume?.id ?? entry.volume_id, volume?.name), linkTenant((volume ?? entry).tenant),
+        formatSeconds(volume?.client_wait_seconds),
         entry?.is_active ? `Copying, ${formatBytes(entry.remaining_bytes)} left` : entry?.explanation ?? volume.health_reason];
     });
     const isKnown = recovery && summary && waits;
