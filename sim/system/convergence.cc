@@ -27,7 +27,9 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
   std::uint64_t expected_bytes = 0;
   // What no replica accounts for. Only the origins of clones may be left.
   std::uint64_t origin_bytes = store.get_pinned_bytes();
-  bool has_clone = false;
+  std::uint64_t evictable_data_bytes = 0;
+  bool has_clone = false;  // That cannot be evicted.
+  bool has_evictable_clone = false;
   for (const PairId id : store.list_replicas()) {
     const Replica* replica = node->get_replicas().find_replica(id);
     if (!zone.get_volumes().contains(get_volume_id(id))) {
@@ -35,7 +37,6 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
                        fmt::format("{} holds the unused origin {:016x}", server.get_name(), id)};
     }
     origin_bytes -= store.get_pinned_bytes(id);
-    has_clone |= node->get_replicas().get_snapshots().get_origin_cut_id(id) != 0;
     const pb::VolumeRecord& record = zone.get_volumes().at(get_volume_id(id)).back();
     const bool is_cached = replica != nullptr && replica->is_cached();
     const bool is_needed = is_cached || record.primary_node_id() == store.get_node_id() ||
@@ -47,15 +48,27 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
       return Violation{"leaked_space",
                        fmt::format("{} holds volume {}", server.get_name(), record.volume_id())};
     }
-    if (!is_cached && (replica == nullptr || !replica->is_evictable_standby()))
+    const bool is_clone = node->get_replicas().get_snapshots().get_origin_cut_id(id) != 0;
+    if (is_cached || (replica != nullptr && replica->is_evictable_standby())) {
+      evictable_data_bytes += store.get_stored_bytes(id) + store.get_pinned_bytes(id);
+      has_evictable_clone |= is_clone;
+    } else {
       expected_bytes +=
           round_up(store.find_replica(id)->size, kChunkSize) + store.get_pinned_bytes(id);
+      has_clone |= is_clone;
+    }
   }
-  if (has_clone) expected_bytes += origin_bytes;
+  // An origin is reserved, also in an evictable replica, while a clone that cannot be evicted has
+  // it.
+  const std::uint64_t min_bytes =
+      expected_bytes + (has_clone && !has_evictable_clone ? origin_bytes : 0);
+  const std::uint64_t max_bytes =
+      expected_bytes + (has_clone ? origin_bytes + evictable_data_bytes : 0);
   const std::uint64_t reserved_bytes = node->get_replicas().compute_reserved_bytes();
-  if (reserved_bytes == expected_bytes) return std::nullopt;
-  return Violation{"leaked_space", fmt::format("{} has {} reserved bytes; expected {}",
-                                               server.get_name(), reserved_bytes, expected_bytes)};
+  if (reserved_bytes >= min_bytes && reserved_bytes <= max_bytes) return std::nullopt;
+  return Violation{"leaked_space",
+                   fmt::format("{} has {} reserved bytes; expected {} to {}", server.get_name(),
+                               reserved_bytes, min_bytes, max_bytes)};
 }
 
 }  // namespace
