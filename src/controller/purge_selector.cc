@@ -16,8 +16,9 @@ PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<std::string>&
 
 void PurgeSelector::add_disk(const NodeState& node, bool takes_replicas) {
   const pb::NodeDescription& description = node.record.description();
-  Disk& disk = disks_.emplace_back(
-      Disk{list_pool_ids(node.get_id(), description), description.rack(), takes_replicas});
+  Disk& disk = disks_.emplace_back(Disk{list_pool_ids(node.get_id(), description),
+                                        node.get_member().server_name(), description.rack(),
+                                        takes_replicas});
   std::uint64_t reserved_bytes = 0;
   std::int64_t purgeable_bytes = 0;
   for (const NodeId id : disk.node_ids) {
@@ -48,6 +49,44 @@ void PurgeSelector::set_free_bytes(Disk& disk, std::uint64_t byte_count) {
   disk.free_bytes = byte_count;
 }
 
+void PurgeSelector::set_volume(const pb::VolumeRecord& volume) {
+  tenant_ = volume.tenant();
+  spread_servers_.clear();
+  const std::string& group = volume.placement_rules().spread_group();
+  if (group.empty()) return;
+  const auto [first, last] = get_spread_groups(tenant_).equal_range(group);
+  for (const auto& [name, other] : std::ranges::subrange(first, last)) {
+    if (other->volume_id() == volume.volume_id()) continue;
+    for (const pb::VolumeRecord* pair : list_pairs(zone_->volumes, *other)) {
+      for (const std::uint64_t id : {pair->primary_node_id(), pair->mirror_node_id()}) {
+        if (const Disk* disk = find_disk(NodeId(id))) spread_servers_.insert(disk->server_name);
+      }
+    }
+  }
+}
+
+// To placement, a soft-deleted volume is still in its group.
+const PurgeSelector::SpreadGroups& PurgeSelector::get_spread_groups(const std::string& tenant) {
+  const auto [entry, is_new] = spread_groups_->try_emplace(tenant);
+  SpreadGroups& groups = entry->second;
+  if (!is_new) return groups;
+  const auto add_volume = [&](VolumeId id) {
+    const pb::VolumeRecord& volume = *zone_->volumes.find(id);
+    if (!volume.placement_rules().spread_group().empty())
+      groups.emplace(volume.placement_rules().spread_group(), &volume);
+  };
+  const VolumeTable::TenantUsage& usage = zone_->volumes.get_tenant_usage(tenant);
+  for (const auto& [name, id] : usage.names_and_ids) add_volume(id);
+  for (const auto& [time, id] : usage.soft_deleted_volumes) add_volume(id);
+  return groups;
+}
+
+bool PurgeSelector::is_target(const Disk& disk,
+                              const std::set<std::string_view>& used_racks) const {
+  return disk.takes_replicas && !used_racks.contains(disk.rack) &&
+         !spread_servers_.contains(disk.server_name);
+}
+
 void PurgeSelector::add_reservation(NodeId node_id, std::uint64_t size_bytes) {
   if (Disk* disk = find_disk(node_id))
     set_free_bytes(*disk, disk->free_bytes - std::min(disk->free_bytes, size_bytes));
@@ -69,6 +108,33 @@ bool PurgeSelector::add_replicas(int count, std::uint64_t size_bytes,
     if (!add_replica(size_bytes, used_racks, [](NodeId) { return true; })) return false;
   }
   return true;
+}
+
+// A node that keeps a copy may refuse a new one.
+bool PurgeSelector::add_copy(VolumeId pair_id, std::uint64_t size_bytes,
+                             const std::set<std::string_view>& source_racks) {
+  const auto keeps_no_copy = [&](NodeId id) {
+    const NodeState* node = zone_->nodes.find(id);
+    return node != nullptr && !node->kept_copies.contains(pair_id);
+  };
+  std::set<std::string_view> used_racks = source_racks;
+  return add_replica(size_bytes, used_racks, keeps_no_copy) ||
+         add_replicas(1, size_bytes, source_racks);
+}
+
+void PurgeSelector::add_deleted_copy(VolumeId volume_id, std::uint64_t size_bytes,
+                                     const std::set<std::string_view>& source_racks) {
+  if (selected_ids_.contains(volume_id)) return;
+  bool has_target = false;
+  for (Disk& disk : disks_) {
+    if (!is_target(disk, source_racks)) continue;
+    if (disk.free_bytes >= size_bytes &&
+        free_bytes_ >= size_bytes + get_capacity_share(kWriterReserve))
+      return set_free_bytes(disk, disk.free_bytes - size_bytes);
+    has_target = true;
+  }
+  if (has_target && is_purgeable(*zone_->volumes.find(volume_id)))
+    add_to_selection(*zone_->volumes.find(volume_id));
 }
 
 bool PurgeSelector::add_pair_among(const std::set<NodeId>& node_ids, std::uint64_t size_bytes) {
@@ -99,9 +165,9 @@ bool PurgeSelector::add_replica(std::uint64_t size_bytes, std::set<std::string_v
                                 absl::FunctionRef<bool(NodeId)> is_allowed) {
   Disk* best = nullptr;
   for (Disk& disk : disks_) {
-    if (disk.takes_replicas && disk.free_bytes + disk.purgeable_bytes >= size_bytes &&
-        (best == nullptr || disk.free_bytes > best->free_bytes) &&
-        !used_racks.contains(disk.rack) && std::ranges::any_of(disk.node_ids, is_allowed)) {
+    if (disk.free_bytes + disk.purgeable_bytes >= size_bytes &&
+        (best == nullptr || disk.free_bytes > best->free_bytes) && is_target(disk, used_racks) &&
+        std::ranges::any_of(disk.node_ids, is_allowed)) {
       best = &disk;
     }
   }
@@ -144,10 +210,8 @@ bool PurgeSelector::select_on_disk(Disk& disk, std::uint64_t free_bytes) {
   return has_space();
 }
 
-bool PurgeSelector::keep_recovery_reserve(std::uint64_t demand_bytes) {
-  const std::uint64_t reserve =
-      static_cast<std::uint64_t>(kRecoveryReserve * static_cast<double>(capacity_bytes_)) +
-      demand_bytes;
+bool PurgeSelector::keep_reserve(double share, std::uint64_t demand_bytes) {
+  const std::uint64_t reserve = get_capacity_share(share) + demand_bytes;
   std::uint64_t purgeable_bytes = 0;
   for (const Disk& disk : disks_) purgeable_bytes += disk.takes_replicas ? disk.purgeable_bytes : 0;
   if (free_bytes_ + purgeable_bytes < reserve) return false;
@@ -173,21 +237,28 @@ void PurgeSelector::select_until(const VolumeTable::DeletionOrder& pairs,
 void PurgeSelector::select_volume(VolumeId id, absl::FunctionRef<bool(const Disk&)> is_lacking) {
   const pb::VolumeRecord* volume = zone_->volumes.find(id);
   if (volume == nullptr || !is_purgeable(*volume) || selected_ids_.contains(id)) return;
-  std::vector<std::pair<Disk*, std::uint64_t>> releases;
-  bool is_useful = false;
-  for (const pb::VolumeRecord* pair : list_pairs(zone_->volumes, *volume)) {
+  const auto is_useful = [&](const Release& release) {
+    return is_lacking(*release.first) && release.second + release.first->shared_bytes > 0;
+  };
+  if (std::ranges::any_of(list_releases(*volume), is_useful)) add_to_selection(*volume);
+}
+
+std::vector<PurgeSelector::Release> PurgeSelector::list_releases(const pb::VolumeRecord& volume) {
+  std::vector<Release> releases;
+  for (const pb::VolumeRecord* pair : list_pairs(zone_->volumes, volume)) {
     for (const NodeId node_id : {NodeId(pair->primary_node_id()), NodeId(pair->mirror_node_id())}) {
-      Disk* disk = find_disk(node_id);
-      if (disk == nullptr) continue;
-      const std::uint64_t byte_count =
-          zone_->snapshot_usages.get_node_spaces().get_releasable_bytes(*pair, node_id);
-      releases.emplace_back(disk, byte_count);
-      is_useful |= is_lacking(*disk) && byte_count + disk->shared_bytes > 0;
+      if (Disk* disk = find_disk(node_id)) {
+        releases.emplace_back(
+            disk, zone_->snapshot_usages.get_node_spaces().get_releasable_bytes(*pair, node_id));
+      }
     }
   }
-  if (!is_useful) return;
-  selected_ids_.insert(id);
-  for (const auto& [disk, releasable_bytes] : releases) {
+  return releases;
+}
+
+void PurgeSelector::add_to_selection(const pb::VolumeRecord& volume) {
+  selected_ids_.insert(VolumeId(volume.volume_id()));
+  for (const auto& [disk, releasable_bytes] : list_releases(volume)) {
     const std::uint64_t byte_count = --disk->deleted_pair_count == 0
                                          ? disk->purgeable_bytes
                                          : std::min(releasable_bytes, disk->purgeable_bytes);

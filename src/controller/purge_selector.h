@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -19,8 +21,8 @@ class PurgeSelector {
   // `excluded_servers` take no new replicas.
   PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers);
 
-  // For the following calls.
-  void set_tenant(std::string tenant) { tenant_ = std::move(tenant); }
+  // The volume whose replicas the following calls add. It need not be published.
+  void set_volume(const pb::VolumeRecord& volume);
   // For a record that is not published yet.
   void add_reservation(NodeId node_id, std::uint64_t size_bytes);
   // Before any selection. Takes placement's figures for the disks that do not report their space
@@ -32,6 +34,13 @@ class PurgeSelector {
   // Each in another rack, and outside `used_racks`.
   bool add_replicas(int count, std::uint64_t size_bytes,
                     std::set<std::string_view> used_racks = {});
+  // One replica outside `source_racks`, on a node that keeps no copy of `pair_id` if there is one.
+  bool add_copy(VolumeId pair_id, std::uint64_t size_bytes,
+                const std::set<std::string_view>& source_racks);
+  // For a copy of the soft-deleted volume itself: selects that volume if servers could take the
+  // copy, and none has the room beside kWriterReserve.
+  void add_deleted_copy(VolumeId volume_id, std::uint64_t size_bytes,
+                        const std::set<std::string_view>& source_racks);
   // Two replicas in different racks, on two of `node_ids`.
   bool add_pair_among(const std::set<NodeId>& node_ids, std::uint64_t size_bytes);
   // To `size_bytes`. A member whose node cannot have the room moves to another.
@@ -41,8 +50,8 @@ class PurgeSelector {
   bool release_bytes(NodeId node_id, std::uint64_t byte_count);
   // What all purges together, selected or not, would free on the node's disk.
   [[nodiscard]] std::uint64_t get_purgeable_bytes(NodeId node_id) const;
-  // `demand_bytes` are those of the queued copies.
-  bool keep_recovery_reserve(std::uint64_t demand_bytes);
+  // Leaves `share` of the zone's capacity free, and `demand_bytes` besides.
+  bool keep_reserve(double share, std::uint64_t demand_bytes);
 
   [[nodiscard]] const std::set<VolumeId>& get_selected_ids() const { return selected_ids_; }
 
@@ -50,6 +59,7 @@ class PurgeSelector {
   // The shards of one space pool.
   struct Disk {
     std::vector<NodeId> node_ids;
+    std::string_view server_name;
     std::string_view rack;
     bool takes_replicas = false;
     bool is_reported = true;
@@ -60,6 +70,15 @@ class PurgeSelector {
     std::uint64_t purged_bytes = 0;      // By the selection.
   };
 
+  using Release = std::pair<Disk*, std::uint64_t>;  // The bytes that a purge frees on a disk.
+  using SpreadGroups = std::multimap<std::string_view, const pb::VolumeRecord*>;
+
+  const SpreadGroups& get_spread_groups(const std::string& tenant);
+  [[nodiscard]] bool is_target(const Disk& disk,
+                               const std::set<std::string_view>& used_racks) const;
+  [[nodiscard]] std::uint64_t get_capacity_share(double share) const {
+    return static_cast<std::uint64_t>(share * static_cast<double>(capacity_bytes_));
+  }
   void add_disk(const NodeState& node, bool takes_replicas);
   Disk* find_disk(NodeId node_id);
   void set_free_bytes(Disk& disk, std::uint64_t byte_count);
@@ -72,9 +91,15 @@ class PurgeSelector {
                     absl::FunctionRef<bool(const Disk&)> is_lacking,
                     absl::FunctionRef<bool()> is_done);
   void select_volume(VolumeId id, absl::FunctionRef<bool(const Disk&)> is_lacking);
+  std::vector<Release> list_releases(const pb::VolumeRecord& volume);
+  void add_to_selection(const pb::VolumeRecord& volume);
 
   const ZoneState* zone_;
   std::string tenant_;
+  std::set<std::string_view> spread_servers_;  // They hold another volume of its spread group.
+  // By tenant. Copies of the selector share it.
+  std::shared_ptr<std::map<std::string, SpreadGroups>> spread_groups_ =
+      std::make_shared<std::map<std::string, SpreadGroups>>();
   std::vector<Disk> disks_;
   absl::flat_hash_map<NodeId, std::size_t> disk_indexes_;
   // Of the disks that take replicas.

@@ -139,8 +139,11 @@ std::optional<Status> find_cloned_pair_outcome(const ZoneState& zone,
   };
   const auto is_unusable = [&](std::uint64_t node_id) {
     const NodeState* node = zone.nodes.find(NodeId(node_id));
+    const VolumeId id(record.volume_id());
+    // A node whose pool is providing the space has not failed.
     return node != nullptr && node->is_up() &&
-           node->get_condition(VolumeId(record.volume_id())) == pb::ReplicaCondition::UNUSABLE;
+           node->get_condition(id) == pb::ReplicaCondition::UNUSABLE &&
+           !(node->is_awaiting_space && node->undersized_ids.contains(id));
   };
   // The removed member may never have created its replica, and then cannot supply the bad blocks.
   if (record.retained_node_id() != 0 && record.attachment_number() == 0) {

@@ -1,6 +1,7 @@
 #include "controller/space_planner.h"
 
 #include "controller/completion_counter.h"
+#include "protocol/recovery_reserve.h"
 #include "protocol/segment_layout.h"
 #include "protocol/volume_operation.h"
 
@@ -188,11 +189,11 @@ void SpacePlanner::select_purges() {
 
 bool SpacePlanner::select_space(PurgeSelector& selector, const Request& request) const {
   PurgeSelector trial = selector;
-  trial.set_tenant(request.volume.tenant());
+  trial.set_volume(request.volume);
   for (const Growth& growth : list_growth(request.volume)) {
     if (!request.strategy.select_space(trial, growth)) return false;
   }
-  if (!trial.keep_recovery_reserve(purger_.get_recovery_demand())) return false;
+  if (!trial.keep_reserve(kRecoveryReserve, purger_.get_recovery_demand())) return false;
   selector = std::move(trial);
   return true;
 }

@@ -4,6 +4,8 @@
 
 #include "common/volume_id.h"
 #include "controller/completion_counter.h"
+#include "controller/segment_rules.h"
+#include "protocol/recovery_reserve.h"
 
 namespace bulkhead {
 namespace {
@@ -104,10 +106,15 @@ void VolumePurger::poll_recovery() {
                   [this, sent_at = runtime_.get_time()](const Result<pb::PlacementReply>& reply) {
                     status_ = reply.ok() ? reply->recovery_status() : pb::RecoveryStatus();
                     polled_at_ = sent_at;
-                    if (reply.ok()) excluded_servers_.clear();
+                    if (reply.ok()) {
+                      excluded_servers_.clear();
+                      draining_servers_.clear();
+                    }
                     for (const pb::ServerCondition& server : status_.servers()) {
                       if (server.mode() != pb::SetServerMode::IN_SERVICE)
                         excluded_servers_.insert(server.server_name());
+                      if (server.mode() == pb::SetServerMode::DRAINING)
+                        draining_servers_.insert(server.server_name());
                     }
                     purge_for_waiters();
                   });
@@ -116,8 +123,9 @@ void VolumePurger::poll_recovery() {
 void VolumePurger::purge_for_waiters() {
   if (!has_candidates()) return schedule_scan(kPurgeScanInterval);
   PurgeSelector selector = make_selector();
-  select_for_copies(selector);
+  select_for_copies(selector, /*is_for_deleted_volumes=*/false);
   select_for_writes(selector);
+  select_for_copies(selector, /*is_for_deleted_volumes=*/true);
   if (selector.get_selected_ids().empty()) return schedule_scan(kPurgeScanInterval);
   purge_volumes(selector.get_selected_ids(), "a copy or a write needs its space",
                 [this] { schedule_scan(kSpaceSettlingTime + kPurgeScanInterval); });
@@ -125,7 +133,7 @@ void VolumePurger::purge_for_waiters() {
 
 // A write that no purge would admit selects nothing.
 void VolumePurger::select_for_writes(PurgeSelector& selector) const {
-  selector.set_tenant({});
+  selector.set_volume({});
   for (const auto& [id, node] : zone_.nodes.get_nodes()) {
     const std::uint64_t lacking_bytes =
         zone_.snapshot_usages.get_node_spaces().get_node_space(id).lacking_bytes;
@@ -136,19 +144,25 @@ void VolumePurger::select_for_writes(PurgeSelector& selector) const {
   }
 }
 
-void VolumePurger::select_for_copies(PurgeSelector& selector) const {
+void VolumePurger::select_for_copies(PurgeSelector& selector, bool is_for_deleted_volumes) const {
   for (const pb::RecoveryEntry& entry : status_.entries()) {
     const pb::VolumeRecord* pair = zone_.volumes.find(VolumeId(entry.volume_id()));
-    if (entry.reason() != "no_space" ||
+    if ((entry.reason() != "no_space" && entry.reason() != "space_reserved") ||
         (entry.purpose() != "remirror" && entry.purpose() != "drain") || pair == nullptr ||
-        pair->is_deleted() || is_soft_deleted(*pair)) {
+        pair->is_deleted() || is_soft_deleted(*pair) != is_for_deleted_volumes) {
       continue;
     }
+    const pb::VolumeRecord* volume = zone_.volumes.find(get_owner_id(*pair));
+    if (volume == nullptr) continue;
     std::set<std::string_view> source_racks;
+    bool is_drained = false;
     for (const std::uint64_t id : {pair->primary_node_id(), pair->mirror_node_id()}) {
       const NodeState* member = zone_.nodes.find(NodeId(id));
-      if (member != nullptr && member->get_member().server_name() == entry.source_server())
+      if (member == nullptr) continue;
+      const std::string& server_name = member->get_member().server_name();
+      if (server_name == entry.source_server())
         source_racks.insert(member->record.description().rack());
+      is_drained |= draining_servers_.contains(server_name);
     }
     std::uint64_t size_bytes = get_allocated_size(pair->size_bytes());
     // Only a re-mirror may leave the snapshots behind.
@@ -157,9 +171,16 @@ void VolumePurger::select_for_copies(PurgeSelector& selector) const {
           std::max(size_bytes, zone_.snapshot_usages.get_node_spaces().get_releasable_bytes(
                                    *pair, NodeId(pair->primary_node_id())));
     }
-    selector.set_tenant(pair->tenant());
-    // A copy that fits nowhere selects nothing.
-    selector.add_replicas(1, size_bytes, std::move(source_racks));
+    selector.set_volume(*volume);
+    // A copy that fits nowhere selects nothing. A deleted volume may wait for a server's return.
+    if (!is_for_deleted_volumes) {
+      if (selector.add_copy(VolumeId(pair->volume_id()), size_bytes, source_racks) &&
+          entry.reason() == "space_reserved") {
+        selector.keep_reserve(kWriterReserve, 0);
+      }
+    } else if (is_drained) {
+      selector.add_deleted_copy(VolumeId(volume->volume_id()), size_bytes, source_racks);
+    }
   }
 }
 

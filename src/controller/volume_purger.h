@@ -44,7 +44,7 @@ class VolumePurger {
   void purge_expired_volumes();
   void poll_recovery();
   void purge_for_waiters();
-  void select_for_copies(PurgeSelector& selector) const;
+  void select_for_copies(PurgeSelector& selector, bool is_for_deleted_volumes) const;
   void select_for_writes(PurgeSelector& selector) const;
 
   Runtime& runtime_;
@@ -52,7 +52,8 @@ class VolumePurger {
   ConfigManager& configs_;
   RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
   std::set<std::string> excluded_servers_;
-  pb::RecoveryStatus status_;  // Of the last poll.
+  std::set<std::string> draining_servers_;  // Of those.
+  pb::RecoveryStatus status_;               // Of the last poll.
   Time polled_at_ = Time::min();
   // An earlier leader's last deletion may be recent.
   Time settles_at_ = runtime_.get_time() + kSpaceSettlingTime;

@@ -58,7 +58,7 @@ struct Policy {
 
   // Fractions of the zone's capacity that new volumes, and copies of idle volumes, leave free.
   double recovery_reserve = kRecoveryReserve;
-  double writer_reserve = 0.02;
+  double writer_reserve = kWriterReserve;
   // Past this count, a node's new replicas go to its existing peers where balance allows.
   std::size_t peer_limit = 64;
   // A volume's segments use more servers only if these lack space.

@@ -1,0 +1,147 @@
+"""Deleted volumes give up their space when it is needed, and only when that helps."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+from harness.api import Api
+from harness.nbd_client import poll_command
+from harness.placement import disable_optional_copies, limit_placement
+from harness.zone_load import list_servers
+
+SERVERS = [f"a-server-{number}" for number in range(1, 5)]
+# Servers send their space to the controller twice a second, and nothing shows its arrival.
+REPORT_SECONDS = 2
+
+
+def list_deleted_names(cluster):
+    return {volume["name"] for volume in cluster.cli.run("volume", "list-deleted")["volumes"]}
+
+
+def create_written_volume(cluster, name, size):
+    cluster.create_volume(name, size)
+    handle = connect_nbd(cluster.attach_volume(name))
+    write_range(handle, generate_data(size))
+    return handle
+
+
+def delete_attached_volume(cluster, name, handle):
+    handle.shutdown()
+    cluster.cli.run("volume", "detach", name)
+    cluster.cli.run("volume", "delete", name)
+
+
+def wait_for_reports(cluster, provisioned_bytes):
+    wait_until(lambda: all(server["provisioned_bytes"] >= provisioned_bytes
+                           for server in list_servers(cluster).values()), "the servers report")
+    time.sleep(REPORT_SECONDS)
+
+
+def test_create_that_pinned_bytes_prevent_purges_nothing(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    cluster.create_volume("deleted", 16 * MIB)
+    handle = create_written_volume(cluster, "live", 16 * MIB)
+    cluster.cli.run("snapshot", "create", "live@one")
+    write_range(handle, generate_data(16 * MIB, 1))
+    cluster.cli.run("volume", "delete", "deleted")
+    wait_for_reports(cluster, 32 * MIB)
+    cluster.cli.run_failing("volume", "create", "large", "--zone", "a", "--size", 40 * MIB)
+    assert list_deleted_names(cluster) == {"deleted"}
+    cluster.create_volume("fitting", 24 * MIB)
+    assert list_deleted_names(cluster) == set()
+
+
+def test_source_of_a_clone_is_purged_only_together_with_the_clone(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    handle = create_written_volume(cluster, "source", 24 * MIB)
+    cluster.cli.run("snapshot", "create", "source@one")
+    cluster.cli.run("volume", "create", "clone", "--zone", "a", "--from-snapshot", "source@one")
+    delete_attached_volume(cluster, "source", handle)
+    wait_for_reports(cluster, 48 * MIB)
+    cluster.cli.run_failing("volume", "create", "new", "--zone", "a", "--size", 24 * MIB)
+    assert list_deleted_names(cluster) == {"source"}
+    cluster.cli.run("volume", "delete", "clone")
+    time.sleep(REPORT_SECONDS)
+    cluster.create_volume("new", 56 * MIB)
+
+
+@pytest.mark.parametrize("shard_count", [1, 4])
+def test_creates_succeed_while_deleted_volumes_hold_the_spare_space(start_cluster, shard_count):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="100MiB", shards=shard_count)
+    cluster.create_volume("live", 92 * MIB)
+    tenant = Api.load(cluster.config_path).create_tenant("acme")
+
+    def create_and_delete(index):
+        response = tenant.send("POST", "/v1/zones/a/volumes",
+                               {"name": f"volume-{index}", "size_bytes": 256 * KIB})
+        if response.status == 201:
+            tenant.call("DELETE", f"/v1/volumes/{response.body['id']}")
+        return response.status
+
+    with ThreadPoolExecutor(4) as executor:
+        assert set(executor.map(create_and_delete, range(60))) == {201}
+    # The recovery reserve leaves room for 8, and each thread may have caused one purge too many.
+    assert len(tenant.call("GET", "/v1/zones/a/deleted-volumes")["volumes"]) >= 4
+
+
+def test_waiting_write_purges_a_deleted_volume(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    for name in ("older", "newer"):
+        cluster.create_volume(name, 16 * MIB)
+    handle = create_written_volume(cluster, "db", 20 * MIB)
+    cluster.cli.run("snapshot", "create", "db@one")
+    for name in ("older", "newer"):
+        cluster.cli.run("volume", "delete", name)
+    data = generate_data(20 * MIB, 1)
+    write_range(handle, data, timeout_seconds=20)
+    assert read_range(handle, len(data)) == data
+    assert list_deleted_names(cluster) == {"newer"}
+
+
+@pytest.mark.parametrize("shard_count, snapshot_count", [(1, 5), (4, 0)])
+def test_remirror_purges_deleted_volumes(start_cluster, shard_count, snapshot_count):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="64MiB", shards=shard_count)
+    disable_optional_copies(cluster)
+    with limit_placement(cluster, SERVERS[2:]):
+        handle = create_written_volume(cluster, "deleted", 8 * MIB)
+        for index in range(5 - snapshot_count):
+            cluster.create_volume(f"blank-{index}", 8 * MIB)
+            cluster.cli.run("volume", "delete", f"blank-{index}")
+    for index in range(snapshot_count):
+        cluster.cli.run("snapshot", "create", f"deleted@day-{index}")
+        write_range(handle, generate_data(8 * MIB, index + 1))
+    delete_attached_volume(cluster, "deleted", handle)
+    with limit_placement(cluster, SERVERS[:2]):
+        handle = create_written_volume(cluster, "db", 32 * MIB)
+    cluster.kill_processes(cluster.get_volume("db")["mirror"])
+    cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(4 * KIB)), 0)
+    assert poll_command(handle, cookie, 25)
+
+
+def test_create_that_its_spread_group_forbids_purges_nothing(start_cluster):
+    cluster = start_cluster(servers_per_zone=3, server_capacity="64MiB")
+    create = ["volume", "create", "--zone", "a", "--spread-group", "db"]
+    cluster.cli.run(*create, "db-1", "--size", MIB)
+    names = {f"deleted-{index}" for index in range(5)}
+    for name in names:
+        cluster.create_volume(name, 16 * MIB)
+    for name in names:
+        cluster.cli.run("volume", "delete", name)
+    cluster.cli.run_failing(*create, "db-2", "--size", 48 * MIB)
+    assert list_deleted_names(cluster) == names
+
+
+def test_drain_purges_only_the_deleted_volumes_that_cannot_move(start_cluster):
+    cluster = start_cluster(servers_per_zone=3, server_capacity="64MiB")
+    names = [f"deleted-{index}" for index in range(5)]
+    for name in names:
+        cluster.create_volume(name, 16 * MIB)
+    for name in names:
+        cluster.cli.run("volume", "delete", name)
+    cluster.cli.run("server", "drain", SERVERS[0], "--zone", "a", "--no-wait")
+    wait_until(lambda: list_servers(cluster)[SERVERS[0]]["provisioned_bytes"] == 0,
+               "the drain has finished", 25)
+    assert len(list_deleted_names(cluster)) in (2, 3)  # A fourth would fill both servers.
