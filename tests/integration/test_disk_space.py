@@ -11,6 +11,7 @@ import pytest
 
 from harness import MIB, connect_nbd, generate_data, read_range, wait_until, write_range
 from harness.loop_device import attach_loop_device
+from harness.placement import disable_optional_copies, limit_placement
 from harness.tmpfs import mount_tmpfs
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounts and loop devices need root")
@@ -124,6 +125,25 @@ def test_deleting_a_volume_frees_full_file_systems(start_cluster, tmp_path, rest
         assert read_range(small, MIB) == DATA[:MIB]
         write_range(small, DATA[-8 * MIB:])
         assert read_range(small, 8 * MIB) == DATA[-8 * MIB:]
+
+
+@needs_root
+def test_cached_copy_leaves_a_nearly_full_file_system_to_a_writer(start_cluster, tmp_path):
+    cluster = start_cluster(servers_per_zone=3)
+    server = cluster.get_process("a-server-1")
+    cluster.stop_processes(server.name)
+    with move_disk(server, mount_tmpfs(server.data_directory, "160m"), tmp_path) as path:
+        cluster.start()
+        disable_optional_copies(cluster)
+        with limit_placement(cluster, [server.name, "a-server-2"]):
+            moved, kept = (connect_nbd(attach_new_volume(cluster, name, 3 * len(DATA)))
+                           for name in ("moved", "kept"))
+        write_range(moved, DATA * 3)
+        cluster.cli.run("volume", "move", "moved", "--from", server.name)
+        with limit_placement(cluster, [server.name, "a-server-2"]):
+            wait_until(lambda: get_allocated_bytes(path) < len(DATA), "the copy is evicted", 30)
+            write_range(kept, DATA * 3)
+        assert read_range(moved, len(DATA)) == DATA
 
 
 @needs_root

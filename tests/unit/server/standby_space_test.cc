@@ -102,5 +102,29 @@ TEST_F(StandbySpaceTest, ReservedStandbyOutlastsItsGrantAndYieldsToNoCopy) {
   EXPECT_TRUE(servers[2].report.candidates(0).is_reserved_standby());
 }
 
+TEST_F(StandbySpaceTest, CopyOfAnUnavailableVolumeIsEvictedOnlyIfThatMakesRoom) {
+  complete_standby();
+  get_replicas().set_volume_available(kVolumeId, false);
+  EXPECT_FALSE(get_replicas().make_room(get_store().get_capacity() + kChunkSize));
+  ASSERT_NE(find_replica(2), nullptr);
+  get_replicas().set_file_system_free_bytes(0);
+  ASSERT_NE(find_replica(2), nullptr);
+  EXPECT_TRUE(get_replicas().make_room(get_store().get_capacity()));
+  EXPECT_EQ(find_replica(2), nullptr);
+}
+
+TEST_F(StandbySpaceTest, TargetWithoutRoomForTheChunksThatACloneSharesReportsThatItIsFull) {
+  config.mutable_placement_rules()->set_standby(pb::PlacementRules::RESERVED);
+  commit_epoch(0, 1, {0, 1});
+  complete_standby();
+  const ImageId origin(kVolumeId, SnapshotId(1));
+  ASSERT_TRUE(get_store().add_snapshot(kVolumeId, {.id = SnapshotId(1), .size = kVolumeSize}).ok());
+  ASSERT_TRUE(get_store().clone_replica(origin, kOtherId, get_store().get_free_bytes(), "").ok());
+  get_store().delete_snapshot(origin);
+  ASSERT_TRUE(write_value(volume_, {0, kMiB}, 'b'));
+  EXPECT_TRUE(world.run_until(
+      [&] { return servers[0].report.copies(0).state() == pb::CopyReport::TARGET_FULL; }, 20s));
+}
+
 }  // namespace
 }  // namespace bulkhead

@@ -1,0 +1,12 @@
+# One waiting write blocked requests that needed no space
+
+**Found by** the check of recorded requests, and a tester of snapshots.
+
+**How it showed.** A trim that was too large for the unreserved space stalled 4 KiB writes, and other tenants' snapshots were refused. 8 MiB of waiting writes stalled all writes of their volume.
+
+**Cause.** A session checked only its first waiting write again. A refusal by the mirror stopped all requests for 100 ms, after which the trim asked first. The refused size became the node's
+threshold for snapshots. Waiting writes kept their part of the client's window.
+
+**Fix.** A session checks all waiting writes after each grant or retry. After a refusal, the primary still asks for smaller sizes. The refused size only makes the node ask for a move.
+
+**Tests.** `test_waiting_trim_delays_no_small_write_and_refuses_no_snapshot`.

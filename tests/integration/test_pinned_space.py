@@ -1,0 +1,69 @@
+"""Only a write that lacks space on a whole disk waits for it, and it delays no other request."""
+
+import time
+
+from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+from harness.nbd_client import poll_command
+from harness.placement import disable_optional_copies, limit_placement
+from harness.zone_load import list_servers
+
+BLOCK = generate_data(4 * KIB)
+
+
+def create_snapshotted_volume(cluster, size):
+    cluster.create_volume("db", size)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    for offset in range(0, size, 256 * KIB):
+        write_range(handle, BLOCK, offset)
+    cluster.cli.run("snapshot", "create", "db@one")
+    return handle
+
+
+def test_trim_and_revert_take_the_space_of_other_shards(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB", shards=4)
+    handle = create_snapshotted_volume(cluster, 48 * MIB)
+    assert poll_command(handle, handle.aio_trim(48 * MIB, 0), 20)
+    assert read_range(handle, len(BLOCK)) == bytes(len(BLOCK))
+    handle.shutdown()
+    cluster.cli.run("volume", "detach", "db")
+    cluster.cli.run("volume", "revert", "db@one")
+    assert read_range(connect_nbd(cluster.attach_volume("db")), len(BLOCK)) == BLOCK
+
+
+def test_clone_takes_the_space_of_other_shards(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB", shards=4)
+    create_snapshotted_volume(cluster, 48 * MIB)
+    cluster.cli.run("volume", "create", "clone", "--zone", "a", "--from-snapshot", "db@one")
+    assert read_range(connect_nbd(cluster.attach_volume("clone")), len(BLOCK)) == BLOCK
+
+
+def test_waiting_trim_delays_no_small_write_and_refuses_no_snapshot(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    cluster.create_volume("other", MIB)
+    handle = create_snapshotted_volume(cluster, 40 * MIB)
+    trim_cookie = handle.aio_trim(39 * MIB, MIB)
+    wait_until(lambda: cluster.get_volume("db")["is_waiting_for_snapshot_space"], "the trim waits")
+    write_range(handle, BLOCK[::-1], timeout_seconds=15)
+    cluster.cli.run("snapshot", "create", "other@one")
+    assert not poll_command(handle, trim_cookie, 0)
+    cluster.cli.run("snapshot", "delete", "db@one")
+    assert poll_command(handle, trim_cookie, 20)
+
+
+def test_cached_copy_that_a_clone_pins_is_no_free_space(start_cluster):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="64MiB")
+    disable_optional_copies(cluster)
+    first_members = ["a-server-1", "a-server-2"]
+    with limit_placement(cluster, first_members):
+        create_snapshotted_volume(cluster, 24 * MIB)
+        cluster.cli.run("volume", "create", "clone", "--zone", "a", "--from-snapshot", "db@one")
+    cluster.cli.run("snapshot", "delete", "db@one")
+    with limit_placement(cluster, list_servers(cluster).keys() - first_members):
+        for server in first_members:
+            cluster.cli.run("volume", "move", "db", "--from", server)
+        cluster.create_volume("filler", 16 * MIB)
+    wait_until(lambda: not cluster.cli.run("volume", "explain", "db")["kept_copies"],
+               "the former members are cached copies")
+    time.sleep(1)  # For the servers' next reports.
+    # No server has more than 24 MiB free, unless its clone is taken to pin nothing.
+    cluster.cli.run_failing("volume", "create", "new", "--zone", "a", "--size", 32 * MIB)
