@@ -22,6 +22,10 @@ add_model_test(replication fencing_failover holds
                NODE_COUNT=2 MAX_EPOCH=3 MAX_SEQUENCE=3 CLIENT_COUNT=2)
 add_model_test(replication fencing_cutover holds
                NODE_COUNT=3 MAX_EPOCH=2 MAX_WRITE_COUNT=1 CLIENT_COUNT=2)
+add_model_test(replication forgotten_cutover holds MAX_EPOCH=2 MAX_WRITE_COUNT=1 HAS_OLD_DISK=1)
+add_model_test(replication forgotten_detach holds
+               NODE_COUNT=2 MAX_EPOCH=2 MAX_WRITE_COUNT=1 CLIENT_COUNT=2 HAS_OLD_DISK=1)
+add_model_controls(replication MACROS MAX_EPOCH=2 HAS_READS=0 HAS_OLD_DISK=1 BUGS REJOIN_ON_TIMEOUT)
 add_model_test(replication witness fails HAS_READS=0 WITNESS=1)
 add_model_controls(replication MACROS MAX_EPOCH=2 BUGS
                    NO_SEAL VOLATILE_SEAL NO_LEASE_WAIT NO_MIRROR_WAIT NO_PRIMARY_FLUSH NO_IN_DOUBT_WAIT)
@@ -39,6 +43,9 @@ add_model_controls(relay BUGS ACCEPT_DELAYED_SYNC STALE_SYNC_ID EVICT_ON_OPEN KE
 add_model_test(history damaged_log holds)
 add_model_test(history old_disk holds HAS_OLD_DISK=1)
 add_model_controls(history BUGS TRUST_DAMAGED_LOG)
+add_model_test(history stored_witnesses holds HAS_OLD_DISK=1 HAS_STOPS=1)
+add_model_controls(history MACROS HAS_OLD_DISK=1 HAS_STOPS=1 BUGS
+                   SERVE_WITHOUT_WITNESS RECORD_STOP_WITHOUT_PROOF IGNORE_REGISTRATION)
 add_model_controls(history MACROS HAS_OLD_DISK=1 BUGS
                    IGNORE_CLIENT_EVIDENCE DELETE_ON_REMOVAL ASSUME_PROOF)
 
