@@ -195,9 +195,9 @@ void ConfigManager::commit_swap(const pb::VolumeRecord& current,
 // A primary that is silent here too is left to the failure detector, which paces a mass failover.
 void ConfigManager::handle_takeover(const pb::VolumeRecord& current, NodeId sender_id) {
   const VolumeId id(current.volume_id());
-  if (sender_id != current.mirror_node_id() ||
-      zone_.nodes.get_node(NodeId(current.primary_node_id())).liveness != Liveness::kUp ||
-      !can_become_primary(id, zone_.nodes.get_node(sender_id))) {
+  const NodeState& primary = zone_.nodes.get_node(NodeId(current.primary_node_id()));
+  if (sender_id != current.mirror_node_id() || !primary.is_up() ||
+      !can_take_over(id, primary, zone_.nodes.get_node(sender_id))) {
     return;
   }
   takeovers_.record_takeover(id, runtime_.get_time());

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/volume_id.h"
+#include "controller/volume_policy.h"
 #include "protocol/segment_layout.h"
 #include "protocol/timing.h"
 
@@ -16,7 +17,7 @@ pb::Event::Cause diagnose_member(const ZoneState& zone, const pb::VolumeRecord& 
   const NodeState* member = zone.nodes.find(member_id);
   const NodeState* peer = zone.nodes.find(get_peer_id(pair, member_id));
   if (member == nullptr || !member->is_up()) return pb::Event::MEMBER_DOWN;
-  if (member->get_condition(id) == pb::ReplicaCondition::UNUSABLE) {
+  if (!is_usable_state(member->get_condition(id))) {
     return pb::Event::REPLICA_UNUSABLE;
   }
   if (member->is_resigning) return pb::Event::MEMBER_RESIGNED;

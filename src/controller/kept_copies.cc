@@ -92,7 +92,10 @@ Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
   }
   for (const std::uint64_t member_id : {pair->primary_node_id(), pair->mirror_node_id()}) {
     const NodeState* member = zone.nodes.find(NodeId(member_id));
-    if (member == nullptr || !may_serve(id, *member)) continue;
+    if (member == nullptr || !may_serve(id, *member) ||
+        !is_usable_state(member->get_condition(id))) {
+      continue;
+    }
     return make_error(StatusCode::kFailedPrecondition,
                       "server {} may have a usable replica of volume {}, and a promotion would "
                       "lose its writes: wait for the volume's recovery",

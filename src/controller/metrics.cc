@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "controller/awaited_servers.h"
 #include "controller/zone_views.h"
 
 namespace bulkhead {
@@ -51,6 +52,11 @@ void collect_controller_metrics(const Controller& controller, MetricSet& metrics
   metrics.add_counter("controller_cutovers_total", "Changes of a volume's members, in this term.",
                       counters.cutover_count);
   collect_zone_metrics(describe_zone(term.get_zone()), metrics);
+  for (const auto& [name, count] : count_awaiting_pairs(term.get_zone())) {
+    metrics.add_gauge("zone_awaiting_pairs",
+                      "Pairs whose restarted member needs this absent server as its witness.",
+                      count, {{"awaited_server", name}});
+  }
 }
 
 }  // namespace bulkhead

@@ -50,6 +50,8 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
   for (const auto& [peer_id, count] : usage.volume_counts_by_peer) {
     const NodeState& peer = zone_.nodes.get_node(peer_id);
     if (peer.is_presumed_down()) down_peer_ids_.insert(peer_id);
+    if (auto absence = take_new_absence(peer_id))
+      *registered.add_absent_peers() = *std::move(absence);
     has_any_peer_moved |= peer.record.has_moved();
   }
   if (!has_moved && !has_any_peer_moved && zone_.volumes.has_current_versions(registration)) return;
@@ -81,7 +83,9 @@ void NodeChannel::close() {
   unsent_hints_.clear();
   unsent_peer_ids_.clear();
   unsent_origin_requests_.clear();
+  unsent_absences_.clear();
   down_peer_ids_.clear();
+  told_stopped_incarnations_.clear();
   sent_update_number_ = 0;
   acknowledged_update_number_ = 0;
   for (Fence& fence : fences_) fence.update_number.reset();
@@ -126,6 +130,27 @@ void NodeChannel::push_liveness(const NodeState& peer) {
   schedule_flush();
 }
 
+std::optional<pb::AbsentNode> NodeChannel::take_new_absence(NodeId peer_id) {
+  if (!zone_.has_stopped(peer_id)) return std::nullopt;
+  const pb::NodeRecord& record = zone_.nodes.find(peer_id)->record;
+  const std::uint64_t incarnation = record.is_replaced() ? 0 : record.exited_incarnation();
+  const auto [told, is_first] = told_stopped_incarnations_.try_emplace(peer_id, incarnation);
+  if (!is_first && std::exchange(told->second, incarnation) == incarnation) return std::nullopt;
+  pb::AbsentNode absence;
+  absence.set_node_id(peer_id);
+  absence.set_stopped_incarnation(incarnation);
+  absence.set_is_lost(record.is_replaced());
+  return absence;
+}
+
+void NodeChannel::push_absence(NodeId peer_id) {
+  if (connection_ == nullptr) return;
+  if (auto absence = take_new_absence(peer_id)) {
+    unsent_absences_.push_back(*std::move(absence));
+    schedule_flush();
+  }
+}
+
 void NodeChannel::push_feature_level() {
   if (connection_ != nullptr) send_update();
 }
@@ -136,7 +161,7 @@ void NodeChannel::schedule_flush() {
 
 void NodeChannel::flush() {
   if (!unsent_volume_ids_.empty() || !unsent_peer_ids_.empty() ||
-      !unsent_origin_requests_.empty() || !unsent_hints_.empty()) {
+      !unsent_origin_requests_.empty() || !unsent_hints_.empty() || !unsent_absences_.empty()) {
     send_update();
   }
 }
@@ -156,6 +181,7 @@ void NodeChannel::send_update() {
     }
     if (is_member(*record, node_id_)) {
       push_liveness(zone_.nodes.get_node(get_peer_id(*record, node_id_)));
+      push_absence(get_peer_id(*record, node_id_));
     } else if (!record->is_deleted() && is_volume_unavailable(zone_, *record)) {
       update.add_unavailable_volume_ids(id);
     }
@@ -172,6 +198,8 @@ void NodeChannel::send_update() {
   }
   for (pb::OriginRequest& request : std::exchange(unsent_origin_requests_, {}))
     *update.add_origin_requests() = std::move(request);
+  for (pb::AbsentNode& absence : std::exchange(unsent_absences_, {}))
+    *update.add_absent_peers() = std::move(absence);
   for (const NodeId id : std::exchange(unsent_peer_ids_, {})) {
     down_peer_ids_.contains(id) ? update.add_down_node_ids(id) : update.add_up_node_ids(id);
   }

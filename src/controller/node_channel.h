@@ -41,6 +41,8 @@ class NodeChannel {
   void push_origin_request(pb::OriginRequest request);
   // Tells the node that `peer` is presumed down or is up again, unless it has been told.
   void push_liveness(const NodeState& peer);
+  // Tells the node if `peer_id` has stopped or is lost, unless it has been told. See AbsentNode.
+  void push_absence(NodeId peer_id);
   void push_feature_level();
 
   // The caller has confirmed its leadership since `received_at`. The stream must be open.
@@ -63,6 +65,8 @@ class NodeChannel {
   };
 
   void add_missing_configs(const pb::Register& registration, pb::Registered& registered);
+  // Empty unless that is news to the node, which it then no longer is.
+  std::optional<pb::AbsentNode> take_new_absence(NodeId peer_id);
   void schedule_flush();
   void flush();
   void send_update();
@@ -78,7 +82,9 @@ class NodeChannel {
   std::map<VolumeId, std::optional<pb::VolumeConfig>> unsent_hints_;  // Empty for a release.
   absl::btree_set<NodeId> unsent_peer_ids_;
   std::vector<pb::OriginRequest> unsent_origin_requests_;
+  std::vector<pb::AbsentNode> unsent_absences_;
   absl::btree_set<NodeId> down_peer_ids_;
+  std::map<NodeId, std::uint64_t> told_stopped_incarnations_;  // 0 for a lost peer.
   std::uint64_t sent_update_number_ = 0;
   std::uint64_t acknowledged_update_number_ = 0;
   Time synchronized_at_ = Time::min();

@@ -80,6 +80,7 @@ void NodeService::take_out_of_service(NodeId id, Callback on_stored) {
   Session& session = get_session(id);
   session.node.record.set_is_replaced(true);
   zone_.nodes.store_record(id, [this, &session, on_stored = std::move(on_stored)]() mutable {
+    announce_absence(session.node.get_id());
     if (on_stored) on_stored();
     if (session.node.record.is_unreported()) handlers_.on_late_report();
   });
@@ -145,6 +146,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   if (has_moved) push_to_peers(id);
 
   node.raise_mark(registration.mark());
+  registered.set_previous_incarnation(node.record.issued_incarnation());
   node.record.set_issued_incarnation(node.record.issued_incarnation() + 1);
   session.incarnation = node.record.issued_incarnation();
   session.phase = Phase::kRegistering;
@@ -256,28 +258,28 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
 std::vector<VolumeId> NodeService::update_conditions(NodeState& node,
                                                      const pb::Heartbeat& heartbeat) {
   using Condition = pb::ReplicaCondition;
-  const auto is_current = [&](const Condition& condition) {
-    const pb::VolumeRecord* record = zone_.volumes.find(VolumeId(condition.volume_id()));
-    // A new member may hear of its epoch from the old primary before it is published.
-    return record != nullptr &&
-           (is_member(*record, node.get_id()) || condition.epoch() > record->epoch());
-  };
   std::vector<VolumeId> changed_ids;
   for (const Condition& condition : heartbeat.conditions()) {
     const VolumeId id(condition.volume_id());
     const bool is_paired = condition.state() == Condition::PAIRED;
+    const pb::VolumeRecord* record = is_paired ? nullptr : zone_.volumes.find(id);
+    const bool has_unproven_primary =
+        record != nullptr && record->mirror_node_id() == node.get_id() &&
+        zone_.nodes.get_node(NodeId(record->primary_node_id())).get_condition(id) ==
+            Condition::UNPROVEN;
     // In a link failure, a million replicas only change between paired and lone.
-    if (condition.state() == Condition::UNUSABLE || node.get_condition(id) == Condition::UNUSABLE ||
-        (is_paired && resigning_node_count_ > 0)) {
+    if (!is_usable_state(condition.state()) || !is_usable_state(node.get_condition(id)) ||
+        has_unproven_primary || (is_paired && resigning_node_count_ > 0)) {
       changed_ids.push_back(id);
     }
     node.bad_block_counts.erase(id);
     if (condition.bad_block_count() > 0) node.bad_block_counts[id] = condition.bad_block_count();
     node.relayed_ids.erase(id);
     if (condition.is_relayed()) node.relayed_ids.insert(id);
-    if (is_paired) {
-      node.conditions.erase(id);
-    } else if (is_current(condition)) {
+    if (is_paired) node.conditions.erase(id);
+    // A new member may hear of its epoch from the old primary before it is published.
+    if (record != nullptr &&
+        (is_member(*record, node.get_id()) || condition.epoch() > record->epoch())) {
       node.conditions[id] = condition.state();
     }
   }
@@ -304,6 +306,13 @@ void NodeService::handle_closed(NodeId id, bool has_exited) {
 void NodeService::record_exit(const Session& session) {
   session.node.record.set_exited_incarnation(session.incarnation);
   zone_.nodes.store_record(session.node.get_id());
+  announce_absence(session.node.get_id());
+}
+
+void NodeService::announce_absence(NodeId id) {
+  for (const auto& [peer_id, count] : zone_.volumes.get_node_usage(id).volume_counts_by_peer) {
+    get_channel(peer_id).push_absence(id);
+  }
 }
 
 void NodeService::store_mark(const NodeState& node) {

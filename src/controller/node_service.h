@@ -90,6 +90,7 @@ class NodeService {
   void set_liveness(Session& session, Liveness liveness);
   void report_node_changed(NodeId id);
   void push_to_peers(NodeId id);
+  void announce_absence(NodeId id);
   void run_tick();
   void schedule_prompt_leases(Time now);
   void request_leases(Time now);

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "common/volume_id.h"
+#include "controller/awaited_servers.h"
 #include "controller/rebuild_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/volume_policy.h"
@@ -44,7 +45,7 @@ void count_volumes_by_health(const ZoneState& zone, pb::ZoneStatus& status) {
     }
     for (const auto& [id, state] : node.conditions) {
       if (!volume_ids.contains(id)) continue;
-      unusable_member_counts[id] += state == pb::ReplicaCondition::UNUSABLE ? 1 : 0;
+      unusable_member_counts[id] += is_usable_state(state) ? 0 : 1;
     }
   }
   absl::flat_hash_set<VolumeId> stalled_ids;
@@ -351,6 +352,8 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
   merge_replaced_nodes(std::move(replaced_nodes), status);
   status.set_feature_level(to_number(zone.feature_level));
   if (std::string text = describe_rebuild(zone); !text.empty()) status.add_notices(std::move(text));
+  if (std::string text = describe_awaited_servers(zone); !text.empty())
+    status.add_notices(std::move(text));
   for (std::string& notice : zone.notices.list_notices()) status.add_notices(std::move(notice));
   return status;
 }

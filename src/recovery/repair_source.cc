@@ -20,7 +20,7 @@ BlockMatch match_request(ReplicaTable& replicas, NodeId sender, const pb::PeerMe
   if (replica == nullptr || !replica->contains(range)) return BlockMatch::kNone;
   if (message.has_fetch_block()) {
     // A later write reaches the requester by itself, with its sequence number.
-    const bool is_current = replica->has_peer(sender) && replicas.is_trusted(*replica) &&
+    const bool is_current = replica->has_peer(sender) && replicas.has_no_known_loss(*replica) &&
                             replica->get_epoch() == request.epoch() &&
                             replica->get_stored().last_sequence >= request.committed_sequence();
     const bool has_later_write = request.has_last_sequence() &&

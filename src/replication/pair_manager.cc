@@ -194,8 +194,10 @@ void PairManager::weigh_evidence(Replica& replica, const pb::SyncState& peer) {
   const pb::SyncState local = describe_replica(replica);
   const bool is_dispute_open =
       find_disputed_sequence(local, peer) && (is_stale(local, peer) || !is_stale(peer, local));
-  if (local.is_unchecked() || is_dispute_open ||
-      !replica.get_position().covers_peer(read_position(peer))) {
+  if (local.is_unchecked() || is_dispute_open) return;
+  if (!replica.get_position().covers_peer(read_position(peer))) {
+    // A stale peer has lost data itself, and its uncommitted writes never arrive.
+    if (peer.is_unusable() && !is_stale(local, peer)) replicas_.waive_witness(replica);
     return;
   }
   if (local.is_unverified() || !peer.is_unchecked()) {
@@ -250,6 +252,8 @@ void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& mes
       replica.get_pairing_id() != message.exchange_id()) {
     return;
   }
+  // The peer has no replica, so it has acknowledged no write or has lost them all.
+  if (!message.sync_reply().has_config()) replicas_.waive_witness(replica);
   if (reconcile_with_peer(replica, message.sync_reply()) && message.sync_reply().is_paired()) {
     replicas_.pair_replica(replica, /*are_writers_announced=*/true);
   } else {

@@ -20,7 +20,7 @@ namespace bulkhead {
 // former member straight back to a usable member.
 enum class ReplicaRole { kPrimary, kMirror, kCandidate, kFormerMember };
 // What is known of a replica's acknowledged writes ("Restarts and old disks" in
-// docs/replication.md). Only kProven and kPresumed may serve or be copied alone.
+// docs/replication.md). See ReplicaTable::is_trusted() for those that may serve or be copied alone.
 enum class Integrity {
   kProven,      // It has all of them.
   kPresumed,    // It has restarted, and nothing says that its disk has lost any.
@@ -119,6 +119,12 @@ class Replica {
     if (record_.is_unverified()) return Integrity::kUnverified;
     return has_proof_ ? Integrity::kProven : Integrity::kPresumed;
   }
+  // Whether it is a presumed member, and its peer may yet show that it lacks a write.
+  [[nodiscard]] bool needs_witness() const {
+    return is_member() && get_integrity() == Integrity::kPresumed && !is_witness_waived_;
+  }
+  // Whether that has outlasted the ordinary rejoin after a restart.
+  [[nodiscard]] bool is_awaiting_witness() const { return needs_witness() && is_in_outage(); }
   // Whether a client or a peer knows of an acknowledged write that has not arrived yet.
   [[nodiscard]] bool lacks_required_writes() const {
     return stored_.last_sequence < record_.required_sequence();
@@ -292,6 +298,7 @@ class Replica {
   std::uint64_t durable_version_ = 0;
   bool has_controller_config_ = false;
   bool has_proof_ = true;
+  bool is_witness_waived_ = false;
   std::vector<pb::Member> former_members_;
   std::map<NodeId, MemberReport> member_reports_;
   std::vector<std::uint64_t> cut_ids_;  // See DisposalFacts.

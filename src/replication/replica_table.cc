@@ -106,37 +106,6 @@ std::vector<PairId> ReplicaTable::list_undersized_ids() const {
   return ids;
 }
 
-bool ReplicaTable::is_trusted(const Replica& replica) const {
-  if (replica.is_undersized() && is_bug_injected("require_full_size")) return false;
-  return replica.is_member() && replica.get_integrity() <= Integrity::kPresumed &&
-         (is_disk_verified_ || replica.has_paired_since_start());
-}
-
-void ReplicaTable::set_disk_verified(bool is_rolled_back,
-                                     const absl::flat_hash_set<PairId>& unconfirmed_ids) {
-  const bool was_verified = std::exchange(is_disk_verified_, true);
-  was_rolled_back_ |= is_rolled_back;
-  for (auto& [id, replica] : replicas_) {
-    if (!was_verified) notify_change(id);
-    if (is_rolled_back) {
-      replica.mark_suspect();
-      save_record(replica);
-      unpair_replica(replica);
-    }
-    // The controller does not know an unconfirmed volume's config, and may have heard of a cutover
-    // that the replica has forgotten.
-    if (!unconfirmed_ids.contains(id)) {
-      set_checked(replica, true);
-    } else if (is_rolled_back) {
-      set_checked(replica, false);
-    }
-  }
-}
-
-void ReplicaTable::set_checked(Replica& replica, bool is_checked) {
-  if (std::exchange(replica.is_checked_, is_checked) != is_checked) unpair_replica(replica);
-}
-
 void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource source) {
   const PairId id(config.volume_id());
   if (const Status status = check_config_size(config); !status.ok()) {
@@ -179,8 +148,8 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   // A first member without a replica has acknowledged no write, unless its disk was rolled back.
   record.set_is_suspect(was_rolled_back_ || config.were_replicas_created());
   if (const auto replica = create_replica(record, Eviction::kAllCandidates); replica.ok()) {
-    // Nobody may have noticed a rollback, so only a volume that was never attached is surely blank.
-    (*replica)->has_proof_ = config.attachment_number() == 0;
+    // Nobody may have noticed a rollback, but a volume that was never attached is surely blank.
+    (*replica)->has_proof_ = !may_have_lost_replicas_ || config.attachment_number() == 0;
   } else {
     missing_replicas_[PairId(config.volume_id())] = config;
     if (!allocation_timer_.is_pending())
@@ -331,42 +300,6 @@ void ReplicaTable::mark_stale(Replica& replica) {
   unpair_replica(replica);
 }
 
-void ReplicaTable::require_sequence(Replica& replica, Sequence sequence) {
-  BULKHEAD_CHECK(replica.is_member(), "pair {:016x}", replica.get_id());
-  if (sequence <= replica.get_stored().last_sequence ||
-      sequence <= replica.get_record().required_sequence() ||
-      is_bug_injected("ignore_client_evidence")) {
-    return;
-  }
-  spdlog::error(
-      "volume {}: write {} was acknowledged, but this replica ends at write {}; it is suspect",
-      format_volume_id(replica.get_id()), sequence, replica.get_stored().last_sequence);
-  replica.mark_suspect();
-  replica.record_.set_required_sequence(sequence);
-  save_record(replica);
-  unpair_replica(replica);
-}
-
-// Until the controller has answered, the witness and this replica may both have missed a cutover.
-void ReplicaTable::verify_replica(Replica& replica) {
-  const Integrity integrity = replica.get_integrity();
-  if (!is_disk_verified_ || !replica.is_checked() || !replica.is_member() ||
-      (integrity != Integrity::kPresumed && integrity != Integrity::kUnverified)) {
-    return;
-  }
-  if (replica.verify()) save_record(replica);
-}
-
-// No write has been acknowledged since the replica stored a detach with all earlier writes.
-void ReplicaTable::verify_if_detached(PairId id) {
-  Replica* replica = find_replica(id);
-  if (replica != nullptr && replica->get_record().has_detached_attachment_number() &&
-      replica->get_record().detached_attachment_number() ==
-          replica->get_config().attachment_number()) {
-    verify_replica(*replica);
-  }
-}
-
 void ReplicaTable::prove_cutovers(Replica& replica, const PairHistory::WriterReport& report) {
   PairHistory history = replica.get_history();
   if (!history.prove_cutovers(report)) return;
@@ -425,6 +358,10 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   const PairId id(config.volume_id());
   const bool is_standby = begin.is_standby();
   BULKHEAD_RETURN_IF_ERROR(check_config_size(config));
+  // The stored witnesses assume that a node joins no pair between a stop and a registration.
+  if (!is_disk_verified_ || has_left_pairs_) {
+    return absl::UnavailableError("this node is starting or stopping");
+  }
   apply_config(config, ConfigSource::kPeer);
   const bool is_evictable =
       is_standby && config.placement_rules().standby() != pb::PlacementRules::RESERVED;
@@ -585,7 +522,7 @@ void ReplicaTable::notify_change(PairId id) {
   if (change_timer_.is_pending()) return;
   change_timer_.start(Duration::zero(), [this] {
     for (const PairId changed_id : std::exchange(changed_ids_, {})) {
-      verify_if_detached(changed_id);
+      update_stored_witnesses(changed_id);
       on_change_(changed_id);
     }
   });
@@ -597,6 +534,7 @@ Replica& ReplicaTable::index_replica(const pb::ReplicaRecord& record) {
                                                      *store_.find_replica(id), runtime_.get_time());
   BULKHEAD_CHECK(is_new, "pair {:016x} has a replica already", id);
   Replica& replica = entry->second;
+  replica.is_checked_ = !has_left_pairs_;
   replica_index_[id] = &replica;
   if (replica.is_cached()) cached_ids_.insert(id);
   index_standby(replica);
@@ -652,6 +590,13 @@ void ReplicaTable::set_volume_available(PairId id, bool is_available) {
 bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
   const PairId id = replica.get_id();
   if (decide_disposal(replica.collect_disposal_facts(cause)) != Disposal::kDelete) return false;
+  if (cause == Cause::kTombstone && replica.is_former_member() &&
+      replica.decide_release() >= Disposal::kKeepLaterWrites) {
+    spdlog::warn(
+        "volume {}: the purge deletes a kept copy with last_sequence={}, which may have "
+        "writes that the members and the volume's clones lack",
+        format_volume_id(id), replica.get_stored().last_sequence);
+  }
   pb::CopyProgress progress;
   if (replica.is_former_member() && cause != Cause::kTombstone &&
       cause != Cause::kOperatorDiscard && !is_bug_injected("delete_on_removal")) {

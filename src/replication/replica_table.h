@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/runtime.h"
+#include "protocol/membership.pb.h"
 #include "replication/replica.h"
 #include "replication/snapshot_index.h"
 #include "storage/store.h"
@@ -41,14 +42,20 @@ class ReplicaTable {
 
   // Whether the replica holds every acknowledged write, so that it may serve or be copied alone.
   [[nodiscard]] bool is_trusted(const Replica& replica) const;
+  // Whether it is a member that is trusted, or lacks only a witness.
+  [[nodiscard]] bool has_no_known_loss(const Replica& replica) const;
   // Records the controller's check of this disk, and of all configs but those of `unconfirmed_ids`.
   void set_disk_verified(bool is_rolled_back, const absl::flat_hash_set<PairId>& unconfirmed_ids);
   // Call once a registration's configs are applied: later volumes are new, and lost nothing.
   // Returns whether a replica for which there is no space yet may have been lost in a rollback.
-  bool settle_rollback() { return was_rolled_back_ &= !missing_replicas_.empty(); }
+  bool settle_rollback();
   // Call if settle_rollback() returned true in an earlier process.
   void inherit_rollback() { was_rolled_back_ = true; }
   [[nodiscard]] bool is_disk_verified() const { return is_disk_verified_; }
+  // Ends every pairing for good, so that no later write is acknowledged with this node.
+  void leave_pairs();
+  // Call after leave_pairs(). See ReplicaRecord.stopped_incarnation.
+  void record_clean_stop(std::uint64_t incarnation);
 
   void apply_config(const pb::VolumeConfig& config, ConfigSource source);
   // Appends the next write. Empty `data` zeroes the range. Requires make_room_for_write().
@@ -88,6 +95,11 @@ class ReplicaTable {
   void require_sequence(Replica& replica, Sequence sequence);
   // No acknowledged write follows its last one. Does not clear a suspicion.
   void verify_replica(Replica& replica);
+  // Its peer has lost its data, so no better replica can return. It serves without proof.
+  void waive_witness(Replica& replica);
+  // Both take the controller's word; see Registered.
+  void set_previous_incarnation(std::uint64_t incarnation) { previous_incarnation_ = incarnation; }
+  void record_absent_peers(const google::protobuf::RepeatedPtrField<pb::AbsentNode>& peers);
   // See PairHistory::prove_cutovers().
   void prove_cutovers(Replica& replica, const PairHistory::WriterReport& report);
 
@@ -104,7 +116,8 @@ class ReplicaTable {
 
   // Returns the existing candidate or a new one. Fails with kResourceExhausted, with
   // kFailedPrecondition if the node holds another replica of the volume that it must keep, or with
-  // kDataLoss if the candidate's watermark shows that the source has lost a committed write.
+  // kDataLoss if the candidate's watermark shows that the source has lost a committed write. Fails
+  // with kUnavailable before the first registration.
   Result<Replica*> prepare_candidate(NodeId source_id, const pb::BeginCopy& begin);
   void complete_candidate(Replica& replica, NodeId source_id, const pb::FinishCopy& finish);
   // The candidate will not list from below `last_trim`. Saved with its watermarks or completion.
@@ -174,7 +187,8 @@ class ReplicaTable {
                             bool has_needed_snapshots);
   Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
   void clear_sequence(PairId id);
-  void verify_if_detached(PairId id);
+  // Verifies the replica by the witnesses in its record, and records a stop of its peer there.
+  void update_stored_witnesses(PairId id);
   void set_checked(Replica& replica, bool is_checked);
 
   void schedule_allocations();
@@ -202,6 +216,12 @@ class ReplicaTable {
   std::uint64_t last_instance_ = 0;
   bool is_disk_verified_ = false;
   bool was_rolled_back_ = false;
+  // Whether a member that it creates may be one that an earlier process had, and its disk has lost.
+  bool may_have_lost_replicas_ = true;
+  bool has_left_pairs_ = false;
+  std::uint64_t previous_incarnation_ = 0;
+  // The last news of each. A statement stays a witness for this process if the peer returns.
+  absl::flat_hash_map<NodeId, pb::AbsentNode> absent_peers_;
   Timer change_timer_;
   Timer allocation_timer_;
   Timer progress_timer_;

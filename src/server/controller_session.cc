@@ -137,6 +137,8 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   if (registered.is_rolled_back()) {
     spdlog::warn("this disk is older than the controller has seen it; its replicas are suspect");
   }
+  replicas_.set_previous_incarnation(registered.previous_incarnation());
+  replicas_.record_absent_peers(registered.absent_peers());
   replicas_.set_disk_verified(registered.is_rolled_back(), lease_.excluded_volume_ids);
   for (const pb::VolumeConfig& config : registered.configs()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
@@ -253,6 +255,7 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
     peers_.suspect_peer(node_id);
   for (const NodeId node_id : convert_integers<NodeId>(update.up_node_ids()))
     peers_.retry_peer(node_id);
+  replicas_.record_absent_peers(update.absent_peers());
   for (const std::uint64_t id : update.discarded_volume_ids()) {
     replicas_.discard_former_member(PairId(id));
   }
@@ -313,8 +316,10 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
     condition.set_epoch(replica->get_epoch());
     if (replica->is_member()) condition.set_bad_block_count(replica->get_bad_block_count());
     condition.set_is_relayed(replica->is_paired() && replica->is_relayed());
-    if (replica->is_member() && !replicas_.is_trusted(*replica)) {
+    if (replica->is_member() && !replicas_.has_no_known_loss(*replica)) {
       condition.set_state(pb::ReplicaCondition::UNUSABLE);
+    } else if (replica->is_awaiting_witness() && !replicas_.is_trusted(*replica)) {
+      condition.set_state(pb::ReplicaCondition::UNPROVEN);
     } else if (replica->is_member() && replica->is_in_outage()) {
       condition.set_state(pb::ReplicaCondition::LONE);
     }
@@ -364,6 +369,12 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
   heartbeat.set_client_address(std::exchange(unreported_address_, {}));
   link_.send(message);
   link_.expect_frame();
+}
+
+// A program of an earlier level may rejoin without a registration.
+void ControllerSession::record_clean_stop() {
+  if (get_feature_level() >= FeatureLevel::kLevel3)
+    replicas_.record_clean_stop(state_.incarnation());
 }
 
 void ControllerSession::announce_stop() {

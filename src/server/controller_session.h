@@ -43,6 +43,8 @@ class ControllerSession final : public LeaseSource {
     return heartbeats_.get_next_number();
   }
   void request_prompt_lease(std::uint64_t heartbeat_number) override;
+  // Call once the node has left its pairs, and before its last flush.
+  void record_clean_stop();
   // Gives up the lease for good. The node has stopped serving, and its store is durable or
   // has failed.
   void announce_stop();

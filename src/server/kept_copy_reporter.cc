@@ -13,7 +13,8 @@ std::optional<pb::KeptCopy::Reason> derive_reason(const Replica& replica) {
     if (replica.is_former_member() && has_snapshots) return pb::KeptCopy::SNAPSHOTS_ONLY;
     return std::nullopt;
   }
-  if (replica.is_member() && replica.get_integrity() > Integrity::kPresumed) {
+  if (replica.is_awaiting_witness() ||
+      (replica.is_member() && replica.get_integrity() > Integrity::kPresumed)) {
     return pb::KeptCopy::UNTRUSTED_MEMBER;
   }
   if (!replica.is_former_member()) return std::nullopt;

@@ -367,6 +367,7 @@ void Node::stop_serving() {
   recovery_listener_.reset();
   clients_.close_connections();
   relays_.close_connections();
+  replicas_.leave_pairs();
 }
 
 void Node::wait_for_role_swaps(Time deadline) {
@@ -379,6 +380,7 @@ void Node::wait_for_role_swaps(Time deadline) {
                              [this, deadline] { wait_for_role_swaps(deadline); });
   }
   stop_serving();
+  controller_.record_clean_stop();
   const auto finish_after = [this](Duration delay) {
     stop_timer_.start(delay, [this] {
       if (on_stopped_) std::exchange(on_stopped_, nullptr)();

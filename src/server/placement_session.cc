@@ -141,7 +141,7 @@ void PlacementSession::send_report(std::uint64_t number) {
 std::vector<PlacementSession::InventoryKey> PlacementSession::list_inventory_keys() const {
   std::vector<InventoryKey> keys;
   for (const auto& [id, replica] : replicas_.get_replicas()) {
-    if (replicas_.is_trusted(replica))
+    if (replicas_.has_no_known_loss(replica))
       keys.emplace_back(id, replica.get_epoch(), replica.get_stored().size);
     if (replica.is_cached()) keys.emplace_back(id, Epoch(), 0);
   }
@@ -160,7 +160,7 @@ bool PlacementSession::is_inventory_due(Time now) const {
 void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
   pb::Inventory& inventory = *report.mutable_inventory();
   for (auto& [id, replica] : replicas_.get_replicas()) {
-    if (!replicas_.is_trusted(replica)) continue;
+    if (!replicas_.has_no_known_loss(replica)) continue;
     *inventory.add_replicas() = describe_replica(replica, now);
     replica.get_load().write_count = 0;
   }

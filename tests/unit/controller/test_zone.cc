@@ -122,6 +122,8 @@ void FakeNode::handle_frame(const Frame& frame) {
   feature_level = std::max(message.registered().feature_level(), message.update().feature_level());
   for (const std::uint64_t id : message.update().unavailable_volume_ids())
     unavailable_volume_ids.emplace(id);
+  for (const pb::AbsentNode& peer : message.update().absent_peers())
+    absent_peers[NodeId(peer.node_id())] = peer;
   if (message.has_registered()) {
     zone_identity = message.registered().zone_identity();
     link_.keep_spare_connections();

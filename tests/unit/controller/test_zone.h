@@ -33,6 +33,7 @@ class FakeNode {
   std::map<VolumeId, pb::KeptCopy> kept_copies;
   std::set<VolumeId> undersized_ids;
   std::set<NodeId> down_node_ids;
+  std::map<NodeId, pb::AbsentNode> absent_peers;  // Of the updates.
   std::vector<VolumeId> deleted_volume_ids;
   std::map<VolumeId, pb::VolumeConfig> hints;
   std::set<VolumeId> unchecked_volume_ids;

@@ -136,6 +136,7 @@ TEST_F(DeltaCopyTest, ResumesAfterItsSourceWasAwayForLong) {
   kill_server(0);
   world.run_for(10min);
   start_server(0);
+  remove_peer(0);
   EXPECT_TRUE(finish_copy(0, 2));
   EXPECT_LT(get_recovery_bytes(2), kVolumeSize + 2 * kChunkSize);
 }
@@ -176,6 +177,7 @@ TEST_F(DeltaCopyTest, RefusesASourceThatHasLostACommittedWrite) {
   servers[0].medium->restore(old_disk);
   force_new_attachment({});
   start_server(0);
+  remove_peer(0);
   world.run_for(3s);
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
   EXPECT_FALSE(wait_for_proposal(pb::Proposal::CUTOVER));
@@ -345,13 +347,14 @@ class RandomCopies : public CopyZone {
   // Only the primary gets the write, and its client is fenced.
   void abandon_write() {
     change_data();
-    world.get_fabric().block_link(get_host(primary_), get_host(mirror_));
-    world.get_fabric().block_link(get_host(mirror_), get_host(primary_));
-    if (random_.draw_chance(0.25)) {
-      volume->write_zeros(draw_range(2 * kMiB), [](const Status&) {});
-    } else {
-      start_write(*volume, draw_range(kChunkSize), draw_value());
-    }
+    const auto start = [this] {
+      if (random_.draw_chance(0.25)) {
+        volume->write_zeros(draw_range(2 * kMiB), [](const Status&) {});
+      } else {
+        start_write(*volume, draw_range(kChunkSize), draw_value());
+      }
+    };
+    strand_write(start, primary_, mirror_);
     world.run_for(10ms);
     force_new_attachment({0, 1, 2});
     volume = &open_client();

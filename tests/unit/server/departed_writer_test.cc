@@ -23,8 +23,8 @@ class DepartedWriterTest : public testing::Test, public ScriptedZone {
 
   // Afterwards `writer_` waits for a write that only node 0 holds, and node 1 is a lone primary.
   void strand_write_on_primary() {
+    strand_write(*writer_, kBlock, 'b');
     world.get_fabric().set_isolated(get_host(1), true);
-    start_write(*writer_, kBlock, 'b');
     world.run_for(20ms);
     kill_server(0);
     kill_server(1);
@@ -91,8 +91,8 @@ TEST_F(DepartedWriterTest, RestartedPrimaryWaitsForAWriteThatOnlyTheMirrorHolds)
 }
 
 TEST_F(DepartedWriterTest, ReaderDoesNotVouchForItsPredecessorsUncommittedWrite) {
-  world.get_fabric().block_link(get_host(1), get_host(0));
-  start_write(*writer_, kBlock, 'b');
+  strand_write(*writer_, kBlock, 'b');
+  world.get_fabric().unblock_link(get_host(0), get_host(1));
   world.run_for(20ms);
   world.get_fabric().block_link(get_host(0), get_host(1));
   open_writer();
@@ -152,6 +152,7 @@ TEST_F(DepartedWriterTest, NobodyWaitsOnAPrimaryThatHasEveryWrite) {
   world.run_for(100ms);
   kill_server(0);
   start_server(0);
+  remove_peer(0);
   world.run_for(2s);
   EXPECT_EQ(read_value(open_client(), kBlock), 'a');
 }

@@ -35,8 +35,8 @@ class FormerMemberTest : public testing::Test, public ScriptedZone {
     commit_epoch(index, old_member, {index});
     world.run_for(1s);
   }
-  // Both members die with the acknowledged write 'b', and node 0 returns without it. Node 1 has
-  // stored that it is committed only if `delay` is long enough.
+  // Both members die with the acknowledged write 'b', and node 0 returns without it. Node 1 is
+  // removed, and has stored that the write is committed only if `delay` is long enough.
   void lose_write_on_primary(Duration delay) {
     const auto old_disk = servers[0].medium->get_image();
     ASSERT_TRUE(write_value(volume_, kWrittenBlock, 'b'));
@@ -45,6 +45,7 @@ class FormerMemberTest : public testing::Test, public ScriptedZone {
     kill_server(1);
     servers[0].medium->restore(old_disk);
     start_server(0);
+    remove_peer(0);
     world.run_for(1s);
   }
   // Both members die during the write 'b', which only node 1 has. Node 0 is copied without proof.
@@ -57,6 +58,7 @@ class FormerMemberTest : public testing::Test, public ScriptedZone {
     kill_server(1);
     servers[0].medium->get_options().is_hung = false;
     start_server(0);
+    remove_peer(0);
     world.run_for(1s);
     replace_peer(0, 2);
     start_server(1);
@@ -192,6 +194,7 @@ TEST_F(FormerMemberTest, IsKeptIfTheConfigDescendsFromAnOutdatedReplica) {
   *config.mutable_mirror() = lost_member;
   force_new_attachment({});
   start_server(1);
+  remove_peer(1);
   replace_peer(1, 0);
   start_server(2);
   expect_kept(2, Disposal::kKeepOtherHistory);
@@ -255,8 +258,7 @@ TEST_F(FormerMemberTest, ItsCommittedWriteStopsNobodyIfTheWriterHasProvenItUnack
 }
 
 TEST_F(FormerMemberTest, UnacknowledgedWriteIsDroppedIfTheSourceHasNotRestarted) {
-  world.get_fabric().block_link(get_host(0), get_host(1));
-  start_write(volume_, kWrittenBlock, 'b');
+  strand_write(volume_, kWrittenBlock, 'b');
   world.run_for(1s);
   kill_server(0);
   world.get_fabric().reset_connections(get_host(1));
@@ -319,6 +321,7 @@ TEST_P(UnprovenCutoverTest, VoidsTheWatermarkOfAStandby) {
   force_new_attachment({});
   start_server(0);
   start_server(1);
+  remove_peer(0);
   replace_peer(0, 1);
   AttachedVolume& successor = open_client();
   ASSERT_TRUE(write_value(successor, kWrittenBlock, 'c'));

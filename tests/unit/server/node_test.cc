@@ -38,8 +38,7 @@ class NodeTest : public testing::Test, public ScriptedZone {
   // Returns the image of the first copy.
   sim::Medium::Image complete_candidate_from_both_members() {
     const sim::Medium::Image empty_disk = servers[2].medium->get_image();
-    cut_replication_link();
-    start_write(volume_, kFirstBlock, 'b');
+    strand_write(volume_, kFirstBlock, 'b');
     grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
     EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
     sim::Medium::Image first_copy = servers[2].medium->get_image();
@@ -111,8 +110,7 @@ TEST_F(NodeTest, SendsAnInventoryForANewEpochButNotForALostPeer) {
 }
 
 TEST_F(NodeTest, RejoinSendsOnlyTheWriteInFlightAndHidesItUntilThen) {
-  cut_replication_link();
-  const PendingWrite write = start_write(volume_, kFirstBlock, 'b');
+  const PendingWrite write = strand_write(volume_, kFirstBlock, 'b');
   world.run_for(5s);
   const PendingRead read = start_read(volume_, kFirstBlock);
   world.run_for(5s);
@@ -131,8 +129,7 @@ TEST_F(NodeTest, RejoinSendsOnlyTheWriteInFlightAndHidesItUntilThen) {
 // At the rejoin share alone, these writes take 390 ms.
 TEST_F(NodeTest, RejoinWithLargeWritesInFlightTakesTheGrantOfTheCopy) {
   constexpr std::uint64_t kGrantedRate = 5 * kMiB;
-  cut_replication_link();
-  const PendingWrite write = start_write(volume_, {0, 2 * kMiB}, 'b');
+  const PendingWrite write = strand_write(volume_, {0, 2 * kMiB}, 'b');
   world.run_for(3s);
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGrantedRate);
   ASSERT_TRUE(world.run_until([&] { return get_recovery_bytes(2) > 2 * kBlockSize; }, 2s));
@@ -174,8 +171,7 @@ TEST_F(NodeTest, ResumedPrimaryLogsNoWriteOfAFencedClient) {
 }
 
 TEST_F(NodeTest, LoneMirrorWithholdsReadsAfterForcedDetach) {
-  cut_replication_link();
-  start_write(volume_, kFirstBlock, 'b');
+  strand_write(volume_, kFirstBlock, 'b');
   world.run_for(10ms);
   kill_server(0);
   commit_epoch(1, 0, {1});
@@ -301,8 +297,7 @@ TEST_F(NodeTest, OldDiskIsFoundByItsPeerAndNeverServes) {
 
 TEST_F(NodeTest, OldImageOfACandidateThatLostItsRaceDoesNotMakeItsPeerStale) {
   // Node 2 first completes a copy that includes a write which only node 0 has.
-  cut_replication_link();
-  const PendingWrite write = start_write(open_client(), kFirstBlock, 'b');
+  const PendingWrite write = strand_write(open_client(), kFirstBlock, 'b');
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
   ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
   const sim::Medium::Image old_disk = servers[2].medium->get_image();
@@ -409,8 +404,7 @@ TEST_F(NodeTest, RestartedNodeRejoinsOnlyOnceTheControllerAnswers) {
 }
 
 TEST_F(NodeTest, OldDiskWithAnUncommittedWriteIsStale) {
-  cut_replication_link();
-  start_write(volume_, kFirstBlock, 'b');
+  strand_write(volume_, kFirstBlock, 'b');
   world.run_for(1s);
   kill_server(0);
   servers[0].is_rolled_back = true;
@@ -535,12 +529,11 @@ TEST_F(NodeTest, ReadThatPredatesARepairDoesNotReportTheBlockLost) {
 TEST_F(NodeTest, ReadThatPredatesAWriteFetchesNoBlockThatWouldUndoIt) {
   write_cold_block('b');
   corrupt_blocks(0, 'b');
-  cut_replication_link();
   // The read reports the bad block after a write, which only the primary has, has replaced it.
   servers[0].medium->get_options().is_hung = true;
   start_read(volume_, kFirstBlock);
   world.run_for(10ms);
-  start_write(volume_, kFirstBlock, 'c');
+  strand_write(volume_, kFirstBlock, 'c');
   world.run_for(10ms);
   servers[0].medium->get_options().is_hung = false;
   world.get_fabric().reset_connections(get_host(1));
@@ -589,6 +582,7 @@ TEST_F(NodeTest, SealedSourceTakesNoBlockFromItsFormerPeerThatIsAhead) {
   kill_server(1);
   servers[1].medium->get_options().is_hung = false;
   start_server(1);
+  remove_peer(1);
   force_new_attachment({1});
   world.run_for(2s);
   grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "common/injected_bug.h"
 #include "tests/unit/server/scripted_zone.h"
 
 namespace bulkhead {
@@ -14,8 +13,6 @@ constexpr ByteRange kRolledBackBlock{0, kBlockSize};
 
 class OldDiskTest : public testing::Test, public ScriptedZone {
  protected:
-  OldDiskTest() { set_injected_bugs(""); }
-
   sim::Medium::Image take_image() {
     world.run_for(1s);
     return servers[0].medium->get_image();
@@ -43,6 +40,7 @@ class OldDiskTest : public testing::Test, public ScriptedZone {
     const sim::Medium::Image image = take_image();
     write_and_crash_mirror(second_, 1, 'b');
     restart_with_image(image);
+    remove_peer(0);
     ASSERT_EQ(read_value(first_, {kBlockSize, kBlockSize}), 0);
     replace_mirror();
     start_server(1);
@@ -93,7 +91,7 @@ TEST_F(OldDiskTest, ReaderDoesNotLetAReplicaWithADamagedBatchServe) {
   for (auto& [offset, block] : damaged_image) {
     if (image.contains(offset) && image.at(offset) == block) continue;
     auto damaged_block = std::make_shared<sim::Medium::Block>(*block);
-    damaged_block->at(100) ^= 1;
+    damaged_block->at(100) ^= 0x11;  // One bit would leave the records identifiable.
     block = damaged_block;
   }
   servers[0].medium->restore(damaged_image);
@@ -106,11 +104,9 @@ TEST_F(OldDiskTest, ReaderDoesNotLetAReplicaWithADamagedBatchServe) {
 }
 
 TEST_F(OldDiskTest, DisputeWaitsForTheControllersCheck) {
-  set_injected_bugs("log_write_under_lease");  // So that a cut link leaves a write on one member.
   ASSERT_TRUE(write_value(first_, {kBlockSize, kBlockSize}, 'a'));
   const sim::Medium::Image common_image = take_image();
-  world.get_fabric().block_link(get_host(0), get_host(1));
-  start_write(first_, kRolledBackBlock, 'b');
+  strand_write(first_, kRolledBackBlock, 'b');
   world.run_for(20ms);
   get_client_process(0).pause();
   kill_server(0);

@@ -15,8 +15,9 @@ class RejoinAllowanceTest : public testing::Test, public ScriptedZone {
     AttachedVolume& volume = open_client();
     ASSERT_TRUE(write_value(volume, {0, kBlockSize}, 'a'));
     world.run_for(1s);
+    write_ = strand_write(volume, {0, kMiB}, 'b');
     servers[1].process->pause();
-    write_ = start_write(volume, {0, kMiB}, 'b');
+    world.get_fabric().heal();
     world.run_for(50ms);
     kill_server(1);
     start_server(1);

@@ -299,6 +299,9 @@ class LatePieceTest : public RelayTest, public testing::WithParamInterface<bool>
  protected:
   static constexpr std::uint64_t kStandingRate = kMiB;
 
+  // As with trust_lease_clock, the relay then never idles while a write waits for a confirmation.
+  LatePieceTest() { set_injected_bugs("log_write_under_lease"); }
+
   // Leaves a write of the whole volume under way.
   void start_long_write(const std::string& bug, std::uint64_t granted_rate) {
     if (GetParam()) set_injected_bugs(bug);

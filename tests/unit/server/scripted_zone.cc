@@ -12,9 +12,7 @@ constexpr Duration kTimeout = std::chrono::seconds(10);
 }  // namespace
 
 ScriptedZone::ScriptedZone(const Options& options) : options_(options) {
-  // Lets a test leave a write on the primary alone by blocking the link first. Otherwise the link
-  // would have to fail between the mirror's confirmation and the write.
-  set_injected_bugs("log_write_under_lease");
+  set_injected_bugs("");
   listeners_.push_back(serve(controller_, &ScriptedZone::handle_controller_message));
   listeners_.push_back(serve(placement_, &ScriptedZone::handle_report));
   for (std::size_t index = 0; index < servers.size(); ++index) {
@@ -57,7 +55,11 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
   if (message.has_registration()) {
     server.member = message.registration().description().member();
     server.controller_connection = &connection;
-    reply.mutable_registered()->set_incarnation(++last_number_);
+    reply.mutable_registered()->set_previous_incarnation(
+        std::exchange(server.incarnation, ++last_number_));
+    reply.mutable_registered()->set_incarnation(server.incarnation);
+    reply.mutable_registered()->mutable_absent_peers()->Add(absent_nodes.begin(),
+                                                            absent_nodes.end());
     reply.mutable_registered()->set_feature_level(to_number(options_.feature_level));
     reply.mutable_registered()->set_is_rolled_back(std::exchange(server.is_rolled_back, false));
     if (server.is_volume_unconfirmed) {
@@ -67,6 +69,8 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
     }
   } else if (message.has_heartbeat()) {
     server.has_announced_stop = message.heartbeat().is_stopped();
+    for (const pb::ReplicaCondition& condition : message.heartbeat().conditions())
+      server.condition = condition.state();
     std::ranges::copy(message.heartbeat().activities(), std::back_inserter(server.activities));
     for (const pb::SnapshotUsage& usage : message.heartbeat().snapshot_usages())
       server.snapshot_usage = usage;
@@ -160,6 +164,22 @@ void ScriptedZone::publish_config(std::initializer_list<std::size_t> recipients)
   for (const std::size_t index : recipients) servers.at(index).controller_connection->send(message);
 }
 
+void ScriptedZone::announce_absence(std::size_t recipient, const pb::AbsentNode& node) {
+  pb::ControllerToNode message;
+  *message.mutable_update()->add_absent_peers() = node;
+  servers.at(recipient).controller_connection->send(message);
+}
+
+void ScriptedZone::remove_peer(std::size_t index) {
+  BULKHEAD_CHECK(world.run_until(
+      [&] { return find_replica(index) != nullptr && find_replica(index)->is_checked(); },
+      kTimeout));
+  pb::AbsentNode peer;
+  peer.set_node_id(find_replica(index)->get_peer().node_id());
+  peer.set_is_lost(true);
+  announce_absence(index, peer);
+}
+
 void ScriptedZone::grant_copy(std::size_t source, std::size_t target,
                               pb::CopyGrant::Purpose purpose, std::uint64_t bytes_per_second) {
   servers.at(source).grants.clear_copies();
@@ -200,6 +220,23 @@ ScriptedZone::PendingWrite ScriptedZone::start_write(AttachedVolume& volume, Byt
   volume.write(range.offset, Buffer::copy_from(std::string(range.length, value)),
                [result](const Status& status) { *result = status; });
   return result;
+}
+
+void ScriptedZone::strand_write(absl::FunctionRef<void()> start, std::size_t primary,
+                                std::size_t mirror) {
+  const Sequence sequence = find_replica(primary)->get_stored().last_sequence;
+  start();
+  BULKHEAD_CHECK(world.run_until(
+      [&] { return find_replica(primary)->get_stored().last_sequence > sequence; }, kTimeout));
+  world.get_fabric().block_link(get_host(primary), get_host(mirror));
+  world.get_fabric().block_link(get_host(mirror), get_host(primary));
+}
+
+ScriptedZone::PendingWrite ScriptedZone::strand_write(AttachedVolume& volume, ByteRange range,
+                                                      char value) {
+  PendingWrite write;
+  strand_write([&] { write = start_write(volume, range, value); });
+  return write;
 }
 
 ScriptedZone::PendingRead ScriptedZone::start_read(AttachedVolume& volume, ByteRange range) {

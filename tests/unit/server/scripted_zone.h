@@ -28,6 +28,8 @@ class ScriptedZone {
     std::unique_ptr<Shard> shard;
     pb::Member member;
     Connection* controller_connection = nullptr;
+    std::uint64_t incarnation = 0;  // The last one that was issued.
+    pb::ReplicaCondition::State condition = pb::ReplicaCondition::PAIRED;  // The last one.
     bool gets_leases = true;
     bool has_announced_stop = false;
     absl::AnyInvocable<void(const Status&)> on_failure = [](const Status& status) {
@@ -70,6 +72,10 @@ class ScriptedZone {
                     std::initializer_list<std::size_t> recipients);
   void publish_config(std::initializer_list<std::size_t> recipients);
   void force_new_attachment(std::initializer_list<std::size_t> recipients);
+  void announce_absence(std::size_t recipient, const pb::AbsentNode& node);
+  // Forces the removal of the peer of the running node `index`, which then needs no witness. The
+  // test may still bring that peer back.
+  void remove_peer(std::size_t index);
   void grant_copy(std::size_t source, std::size_t target, pb::CopyGrant::Purpose purpose,
                   std::uint64_t bytes_per_second);
   [[nodiscard]] bool has_proposal(pb::Proposal::Kind kind) const;
@@ -83,6 +89,11 @@ class ScriptedZone {
     return std::next(clients_.begin(), index)->process;
   }
   static PendingWrite start_write(AttachedVolume& volume, ByteRange range, char value);
+  // Blocks the link between the members in both directions, after the mirror's confirmation and
+  // before its receipt of the write that `start` begins. Only `primary` then has that write.
+  void strand_write(absl::FunctionRef<void()> start, std::size_t primary = 0,
+                    std::size_t mirror = 1);
+  PendingWrite strand_write(AttachedVolume& volume, ByteRange range, char value);
   static PendingRead start_read(AttachedVolume& volume, ByteRange range);
   // Both run the world for at most 10 s. read_value() is empty unless all bytes are equal.
   bool write_value(AttachedVolume& volume, ByteRange range, char value);
@@ -95,6 +106,7 @@ class ScriptedZone {
   pb::VolumeConfig config;
   pb::SnapshotPlan plan;  // The answer to every SnapshotReport.
   std::vector<pb::Proposal> proposals;
+  std::vector<pb::AbsentNode> absent_nodes;  // In the answer to every registration.
 
  private:
   struct Client {

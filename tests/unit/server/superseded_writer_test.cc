@@ -73,6 +73,8 @@ TEST_F(SupersededWriterTest, FenceOutlastsRestartsAndAFailover) {
   start_server(1);
   world.run_for(1s);
   commit_epoch(1, 0, {1});
+  // The second client is its witness.
+  ASSERT_EQ(read_value(second_, kWholeBlock), 'b');
   expect_first_client_to_end();
 }
 

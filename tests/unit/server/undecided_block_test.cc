@@ -28,6 +28,7 @@ class UndecidedBlockTest : public testing::Test, public ScriptedZone {
     kill_server(0);
     servers[0].medium->get_options().is_hung = false;
     start_server(0);
+    remove_peer(0);
     force_new_attachment({0});
     world.run_for(2s);
     ASSERT_EQ(find_replica(0)->get_stored().last_sequence, 1);
@@ -94,6 +95,8 @@ TEST_F(UndecidedBlockTest, CandidateWithTheIntactBlockReturnsItOnlyOnceThePairHa
   kill_server(0);
   commit_epoch(0, 2, {2});
   commit_epoch(2, 0, {2});
+  world.run_for(100ms);
+  remove_peer(2);
   AttachedVolume& reader = open_client();
   const PendingRead read = start_read(reader, kRange);
   world.run_for(5s);

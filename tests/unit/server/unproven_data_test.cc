@@ -28,13 +28,13 @@ class UnprovenDataTest : public testing::Test, public ScriptedZone {
   // Afterwards node 1 is down. Node 0 alone has a write to `range`, whose first block is 'b',
   // and whose writer is fenced.
   void strand_write_on_primary(ByteRange range) {
-    world.get_fabric().block_link(get_host(0), get_host(1));
     std::string data(range.length, 'c');
     data.replace(0, kBlockSize, kBlockSize, 'b');
-    writer_.write(range.offset, Buffer::copy_from(data), [](const Status&) {});
+    strand_write(
+        [&] { writer_.write(range.offset, Buffer::copy_from(data), [](const Status&) {}); });
     world.run_for(50ms);
     kill_server(1);
-    world.get_fabric().unblock_link(get_host(0), get_host(1));
+    world.get_fabric().heal();
     force_new_attachment({0});
     world.run_for(10s);
     ASSERT_NE(find_replica(0)->find_uncommitted_write(range), 0);

@@ -23,8 +23,7 @@ class UnverifiedReplicaTest : public testing::Test, public ScriptedZone {
   }
   // The last batch of node `index` holds a write that its peer never got.
   void damage_unacknowledged_write(std::size_t index) {
-    world.get_fabric().block_link(get_host(0), get_host(1));
-    start_write(volume_, kDamagedBlock, 'b');
+    strand_write(volume_, kDamagedBlock, 'b');
     world.run_for(20ms);
     crash_members({index});
     world.get_fabric().reset_connections(get_host(1));
@@ -35,7 +34,7 @@ class UnverifiedReplicaTest : public testing::Test, public ScriptedZone {
     for (auto& [offset, block] : damaged_image) {
       if (earlier_image.contains(offset) && earlier_image.at(offset) == block) continue;
       auto damaged_block = std::make_shared<sim::Medium::Block>(*block);
-      damaged_block->at(100) ^= 1;
+      damaged_block->at(100) ^= 0x11;  // One bit would leave the records identifiable.
       block = damaged_block;
     }
     servers[index].medium->restore(damaged_image);
@@ -75,8 +74,8 @@ TEST_F(UnverifiedReplicaTest, NeitherServesNorIsCopiedUntilItsPeerReturns) {
 }
 
 TEST_F(UnverifiedReplicaTest, TwoOfThemPair) {
-  const PendingWrite write = start_write(volume_, kDamagedBlock, 'b');
-  world.get_fabric().block_link(get_host(1), get_host(0));
+  const PendingWrite write = strand_write(volume_, kDamagedBlock, 'b');
+  world.get_fabric().unblock_link(get_host(0), get_host(1));
   world.run_for(10ms);
   ASSERT_FALSE(write->has_value());
   crash_members({0, 1});
@@ -119,6 +118,17 @@ TEST_F(UnverifiedReplicaTest, ClientWithoutAnUnansweredWriteIsNoWitness) {
   EXPECT_EQ(read_value(volume_, kDamagedBlock), 'c');
 }
 
+TEST_F(UnverifiedReplicaTest, ClientDoesNotVerifyAMirrorAfterTheFailoverEither) {
+  damage_batch_without_write(1);
+  start_read(volume_, kDamagedBlock);
+  EXPECT_EQ(start_alone(1), Integrity::kUnverified);
+  commit_epoch(1, 0, {1});
+  EXPECT_EQ(read_value(volume_, kDamagedBlock), std::nullopt);
+  EXPECT_EQ(find_replica(1)->get_integrity(), Integrity::kUnverified);
+  start_server(0);
+  EXPECT_EQ(read_value(volume_, kDamagedBlock), 'c');
+}
+
 TEST_F(UnverifiedReplicaTest, ClientThatHasOnlyReadIsAWitness) {
   const auto old_disk = servers[0].medium->get_image();
   ASSERT_TRUE(write_value(volume_, kDamagedBlock, 'b'));
@@ -145,8 +155,7 @@ TEST_F(UnverifiedReplicaTest, DoesNotRejoinWithoutTheController) {
 
 TEST_F(UnverifiedReplicaTest, ImageWithALostWriteDoesNotPairAtItsReusedSequence) {
   const auto earlier_image = servers[0].medium->get_image();
-  world.get_fabric().block_link(get_host(0), get_host(1));
-  start_write(volume_, kDamagedBlock, 'b');
+  strand_write(volume_, kDamagedBlock, 'b');
   world.run_for(20ms);
   kill_server(0);
   const auto later_image = servers[0].medium->get_image();
@@ -175,8 +184,7 @@ TEST_F(UnverifiedReplicaTest, ImageWithALostWriteDoesNotPairAtItsReusedSequence)
 
 TEST_F(UnverifiedReplicaTest, SuspectImageWithALostWriteDoesNotMakeItsRestartedPeerStale) {
   const auto earlier_image = servers[0].medium->get_image();
-  world.get_fabric().block_link(get_host(0), get_host(1));
-  start_write(volume_, kDamagedBlock, 'b');
+  strand_write(volume_, kDamagedBlock, 'b');
   world.run_for(20ms);
   kill_server(0);
   const auto later_image = servers[0].medium->get_image();
@@ -230,8 +238,7 @@ TEST_F(UnverifiedReplicaTest, AssumesThatTheDamagedBatchNamedAWriter) {
 // Its sequence number would claim that every later write is its own.
 TEST_F(UnverifiedReplicaTest, ReaderIsNoWitnessWhileAnEarlierWritersWriteIsUncommitted) {
   ASSERT_TRUE(write_value(volume_, kDamagedBlock, 'c'));
-  world.get_fabric().block_link(get_host(0), get_host(1));
-  start_write(volume_, kDamagedBlock, 'b');
+  strand_write(volume_, kDamagedBlock, 'b');
   world.run_for(10ms);
   force_new_attachment({0, 1});
   world.run_for(10ms);

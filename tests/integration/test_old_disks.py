@@ -1,0 +1,140 @@
+"""A restarted server serves nothing that an old disk could get wrong, and waits no longer."""
+
+import shutil
+import subprocess
+import time
+
+import nbd
+import pytest
+
+from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+from harness.metrics import read_metrics, wait_for_leader
+from harness.nbd_client import poll_command
+
+BLOCK_SIZE = 4 * KIB
+OLD_BLOCK = generate_data(BLOCK_SIZE, seed=1)
+NEW_BLOCK = generate_data(BLOCK_SIZE, seed=2)
+
+
+class WrittenVolume:
+    def __init__(self, start_cluster):
+        self.cluster = start_cluster(metrics=True, servers_per_zone=3, server_capacity="32MiB")
+        self.cluster.create_volume("db", MIB)
+        self.uri = self.cluster.attach_volume("db")
+        self.handle = connect_nbd(self.uri)
+        write_range(self.handle, OLD_BLOCK)
+        self.members = self.cluster.wait_for_health("db")
+        self.primary, self.mirror = self.members["primary"], self.members["mirror"]
+        self.controllers = [process.name for process in self.cluster.list_processes("controller")]
+        self.agent = self.cluster.list_processes("agent")[0].name
+
+    def get_disk_path(self, server):
+        return self.cluster.get_process(server).data_directory / "disk"
+
+    def save_disk(self, server, image_path):
+        subprocess.run(["cp", "--sparse=always", self.get_disk_path(server), image_path],
+                       check=True)
+
+    def start_read(self):
+        """Returns a function that waits for the block, and returns None after its timeout."""
+        handle = connect_nbd(self.uri)
+        buffer = nbd.Buffer(BLOCK_SIZE)
+        command = handle.aio_pread(buffer, 0)
+        return lambda seconds: (
+            buffer.to_bytearray() if poll_command(handle, command, seconds) else None)
+
+    def wait_for_remedy(self, awaited_server):
+        def has_remedy():
+            result = self.cluster.cli.try_run("volume", "show", "a/db")
+            return f"start {awaited_server}, or run" in result.stdout
+
+        wait_until(has_remedy, f"the volume names {awaited_server}")
+
+
+@pytest.fixture
+def volume(start_cluster):
+    return WrittenVolume(start_cluster)
+
+
+@pytest.mark.parametrize("role", ["primary", "mirror"])
+def test_old_disk_without_a_witness_waits_for_its_peer(volume, tmp_path, role):
+    cluster = volume.cluster
+    damaged = volume.members[role]
+    intact = volume.mirror if role == "primary" else volume.primary
+    cluster.kill_processes(*volume.controllers)
+    volume.save_disk(damaged, tmp_path / "image")
+    write_range(volume.handle, NEW_BLOCK)
+    cluster.kill_processes(damaged, intact, volume.agent)
+    shutil.move(tmp_path / "image", volume.get_disk_path(damaged))
+    cluster.start_processes(damaged, volume.agent, *volume.controllers)
+
+    wait_for_block = volume.start_read()
+    assert wait_for_block(8) is None
+    volume.wait_for_remedy(intact)
+    series = f'zone_awaiting_pairs{{awaited_server="{intact}"}}'
+    wait_until(lambda: read_metrics(cluster, wait_for_leader(cluster, "controller")).get(series),
+               "the metric names the server")
+    cluster.start_processes(intact)
+    assert wait_for_block(60) == NEW_BLOCK
+    cluster.wait_for_health("db")
+
+
+@pytest.mark.parametrize("role", ["primary", "mirror"])
+def test_writer_is_a_witness_for_either_member(volume, role):
+    volume.cluster.kill_processes(*volume.controllers)
+    volume.cluster.kill_processes(volume.primary, volume.mirror)
+    volume.cluster.start_processes(volume.members[role], *volume.controllers)
+    write_range(volume.handle, NEW_BLOCK, BLOCK_SIZE)
+    assert read_range(volume.handle, 2 * BLOCK_SIZE) == OLD_BLOCK + NEW_BLOCK
+
+
+def test_forced_removal_releases_the_peer(volume):
+    cluster = volume.cluster
+    cluster.kill_processes(*volume.controllers)
+    cluster.kill_processes(volume.primary, volume.mirror, volume.agent)
+    cluster.start_processes(volume.primary, volume.agent, *volume.controllers)
+    volume.wait_for_remedy(volume.mirror)
+    cluster.cli.run("server", "remove", volume.mirror, "--zone", "a", "--force")
+    assert volume.start_read()(60) == OLD_BLOCK
+    cluster.wait_for_health("db", excluded_server=volume.mirror)
+
+
+@pytest.mark.parametrize("witness", ["clean_stop", "exit_of_peer"])
+def test_stored_witness_needs_no_operator(volume, witness):
+    cluster = volume.cluster
+    cluster.cli.run("recovery", "pause", "--zone", "a")
+    cluster.kill_processes(volume.agent)
+    if witness == "clean_stop":
+        cluster.kill_processes(*volume.controllers)
+        cluster.kill_processes(volume.primary)
+        cluster.stop_processes(volume.mirror)
+        cluster.start_processes(*volume.controllers)
+    else:
+        cluster.kill_processes(volume.primary)
+        # The mirror stores the exit before the failover's config.
+        wait_until(lambda: read_metrics(cluster, volume.mirror)['server_replicas{role="primary"}'],
+                   "the mirror is the primary")
+        time.sleep(1)
+        cluster.kill_processes(volume.mirror)
+    cluster.start_processes(volume.mirror, volume.agent)
+    cluster.cli.run("recovery", "resume", "--zone", "a")
+    assert volume.start_read()(60) == OLD_BLOCK
+    cluster.wait_for_health("db", excluded_server=volume.primary)
+
+
+def test_old_disk_that_forgot_a_cutover_waits_for_the_controller(volume, tmp_path):
+    cluster = volume.cluster
+    volume.save_disk(volume.primary, tmp_path / "image")
+    cluster.kill_processes(volume.mirror)
+    write_range(volume.handle, NEW_BLOCK)
+    new_mirror = cluster.wait_for_health("db", excluded_server=volume.mirror)["mirror"]
+    cluster.kill_processes(*volume.controllers)
+    cluster.kill_processes(volume.primary, new_mirror, volume.agent)
+    shutil.move(tmp_path / "image", volume.get_disk_path(volume.primary))
+    cluster.start_processes(volume.primary, volume.mirror)
+
+    time.sleep(7)  # Earlier releases rejoin after 5 s.
+    for server in (volume.primary, volume.mirror):
+        assert read_metrics(cluster, server)["server_degraded_replicas"] == 1
+    cluster.start_processes(new_mirror, volume.agent, *volume.controllers)
+    assert volume.start_read()(60) == NEW_BLOCK

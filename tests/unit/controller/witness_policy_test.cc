@@ -1,0 +1,103 @@
+// The controller's part in the witnesses of a restarted member.
+
+#include <gmock/gmock.h>
+
+#include "controller/awaited_servers.h"
+#include "tests/unit/controller/test_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class WitnessPolicyTest : public ZoneTest {
+ protected:
+  static void report_unproven(FakeNode& node, VolumeId id) {
+    node.set_condition(id, pb::ReplicaCondition::UNPROVEN);
+  }
+  // The mirror's next registration.
+  pb::Registered register_mirror() {
+    const std::uint64_t incarnation = mirror_.mark.incarnation();
+    mirror_.reconnect();
+    wait_until([&] { return mirror_.mark.incarnation() > incarnation; });
+    return mirror_.last_registered;
+  }
+
+  VolumeId id_ = create_volume("v");
+  FakeNode& primary_ = get_node(NodeId(1));
+  FakeNode& mirror_ = get_node(NodeId(2));
+};
+
+TEST_F(WitnessPolicyTest, UnprovenMirrorBecomesThePrimaryAndNamesTheAwaitedServer) {
+  report_unproven(mirror_, id_);
+  primary_.process.pause();
+  wait_until([&] { return mirror_.is_primary(id_); });
+  const pb::Volume volume = get_volume("v");
+  EXPECT_EQ(volume.health(), pb::Volume::UNAVAILABLE);
+  EXPECT_THAT(volume.health_reason(), HasSubstr("start server-1, or run `bulkhead server remove"));
+  const pb::ZoneStatus status = get_zone_status();
+  EXPECT_EQ(status.unavailable_count(), 1);
+  EXPECT_THAT(status.notices(),
+              testing::Contains(HasSubstr("without server-1: start these first")));
+  EXPECT_THAT(count_awaiting_pairs(get_leader().controller.get_term()->get_zone()),
+              testing::ElementsAre(testing::Pair("server-1", 1)));
+}
+
+TEST_F(WitnessPolicyTest, UnprovenPrimaryYieldsOnlyToALoneMirror) {
+  report_unproven(primary_, id_);
+  world_.run_for(3s);
+  report_unproven(mirror_, id_);
+  world_.run_for(3s);
+  EXPECT_EQ(get_volume("v").config().epoch(), 1);
+  mirror_.set_condition(id_, pb::ReplicaCondition::LONE);
+  world_.run_for(3s);
+  EXPECT_TRUE(mirror_.is_primary(id_));
+  EXPECT_EQ(get_volume("v").config().epoch(), 2);
+}
+
+TEST_F(WitnessPolicyTest, UnprovenMirrorTakesOverOnlyFromAnUnprovenPrimary) {
+  report_unproven(mirror_, id_);
+  world_.run_for(1s);
+  mirror_.propose(pb::Proposal::TAKE_OVER, id_, Epoch(1));
+  world_.run_for(3s);
+  EXPECT_EQ(get_volume("v").config().epoch(), 1);
+  report_unproven(primary_, id_);
+  world_.run_for(1s);
+  mirror_.propose(pb::Proposal::TAKE_OVER, id_, Epoch(1));
+  world_.run_for(3s);
+  EXPECT_EQ(get_volume("v").config().epoch(), 2);
+}
+
+TEST_F(WitnessPolicyTest, SilentPeerIsNotAbsent) {
+  primary_.process.pause();
+  wait_until([&] { return mirror_.is_primary(id_); });
+  EXPECT_THAT(register_mirror().absent_peers(), testing::IsEmpty());
+}
+
+TEST_F(WitnessPolicyTest, StoppedPeerIsAbsentUntilItRegisters) {
+  primary_.is_stopped = true;
+  wait_until([&] { return mirror_.absent_peers.contains(NodeId(1)); });
+  EXPECT_EQ(mirror_.absent_peers[NodeId(1)].stopped_incarnation(), primary_.mark.incarnation());
+  const std::uint64_t incarnation = mirror_.mark.incarnation();
+  const pb::Registered registered = register_mirror();
+  EXPECT_EQ(registered.previous_incarnation(), incarnation);
+  ASSERT_EQ(registered.absent_peers_size(), 1);
+  EXPECT_FALSE(registered.absent_peers(0).is_lost());
+
+  primary_.is_stopped = false;
+  primary_.reconnect();
+  wait_until([&] { return primary_.has_lease(); });
+  EXPECT_THAT(register_mirror().absent_peers(), testing::IsEmpty());
+}
+
+TEST_F(WitnessPolicyTest, RemovedPeerIsLost) {
+  primary_.process.pause();
+  wait_until([&] { return mirror_.is_primary(id_); });
+  ASSERT_EQ(get_code("is_operator: true remove_server { server_name: 'server-1' is_forced: true }"),
+            StatusCode::kOk);
+  wait_until([&] { return mirror_.absent_peers[NodeId(1)].is_lost(); });
+}
+
+}  // namespace
+}  // namespace bulkhead

@@ -1,0 +1,214 @@
+// What lets a restarted replica serve, or be copied, while its peer is away.
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ByteRange kWitnessedBlock{0, kBlockSize};
+
+class WitnessTest : public testing::Test, public ScriptedZone {
+ protected:
+  WitnessTest() : ScriptedZone({.feature_level = FeatureLevel::kLevel3}) {}
+  void SetUp() override {
+    ASSERT_TRUE(write_value(writer_, kWitnessedBlock, 'a'));
+    world.run_for(1s);
+  }
+
+  // Only node 1 has the acknowledged write 'b'. Its writer has gone, and both nodes are down.
+  void lose_last_write() {
+    const sim::Medium::Image image = servers[0].medium->get_image();
+    ASSERT_TRUE(write_value(writer_, kWitnessedBlock, 'b'));
+    crash_members_and_writer();
+    servers[0].medium->restore(image);
+  }
+  void crash_members_and_writer() {
+    get_client_process(0).pause();
+    kill_server(0);
+    kill_server(1);
+  }
+  void stop_server(std::size_t index) {
+    bool is_stopped = false;
+    servers.at(index).shard->get_node()->stop([&] { is_stopped = true; });
+    ASSERT_TRUE(world.run_until([&] { return is_stopped; }, 10s));
+    kill_server(index);
+  }
+  void restart_server(std::size_t index) {
+    kill_server(index);
+    start_server(index);
+    world.run_for(2s);
+  }
+  pb::AbsentNode describe_exit(std::size_t index) {
+    pb::AbsentNode node;
+    node.set_node_id(servers.at(index).member.node_id());
+    node.set_stopped_incarnation(servers.at(index).incarnation);
+    return node;
+  }
+  void announce_exit_of_mirror() {
+    absent_nodes = {describe_exit(1)};
+    announce_absence(0, absent_nodes.front());
+    world.run_for(1s);
+  }
+  // A read alone might only be waiting for the departed writer's writes.
+  void expect_unproven() {
+    EXPECT_EQ(read_in_new_client(), std::nullopt);
+    EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::UNPROVEN);
+  }
+  std::optional<char> read_in_new_client() { return read_value(open_client(), kWitnessedBlock); }
+
+  AttachedVolume& writer_ = open_client();
+};
+
+TEST_F(WitnessTest, OldDiskNeitherServesNorIsCopiedUntilItsPeerReturns) {
+  lose_last_write();
+  start_server(0);
+  world.run_for(2s);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  EXPECT_EQ(read_in_new_client(), std::nullopt);
+  EXPECT_EQ(find_replica(2), nullptr);
+  EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::UNPROVEN);
+
+  servers[0].grants.clear_copies();
+  start_server(1);
+  world.run_for(5s);
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_in_new_client(), 'b');
+}
+
+TEST_F(WitnessTest, WriterVerifiesThePrimary) {
+  kill_server(1);
+  restart_server(0);
+  EXPECT_EQ(read_value(writer_, kWitnessedBlock), 'a');
+}
+
+TEST_F(WitnessTest, WriterVerifiesTheMirrorOnceItIsThePrimary) {
+  kill_server(0);
+  restart_server(1);
+  EXPECT_EQ(read_value(writer_, kWitnessedBlock), std::nullopt);
+  EXPECT_EQ(servers[1].condition, pb::ReplicaCondition::UNPROVEN);
+  commit_epoch(1, 0, {1});
+  EXPECT_EQ(read_value(writer_, kWitnessedBlock), 'a');
+  world.run_for(1s);
+  EXPECT_EQ(servers[1].condition, pb::ReplicaCondition::LONE);
+}
+
+TEST_F(WitnessTest, CleanStopVerifiesIt) {
+  get_client_process(0).pause();
+  kill_server(1);
+  stop_server(0);
+  start_server(0);
+  EXPECT_EQ(read_in_new_client(), 'a');
+}
+
+TEST_F(WitnessTest, ImageOfAnEarlierCleanStopIsNoWitness) {
+  stop_server(0);
+  const sim::Medium::Image image = servers[0].medium->get_image();
+  start_server(0);
+  ASSERT_TRUE(write_value(writer_, kWitnessedBlock, 'b'));
+  crash_members_and_writer();
+  servers[0].medium->restore(image);
+  start_server(0);
+  expect_unproven();
+}
+
+TEST_F(WitnessTest, CleanStopOfAnOldDiskIsNoWitness) {
+  lose_last_write();
+  start_server(0);
+  world.run_for(2s);
+  stop_server(0);
+  start_server(0);
+  expect_unproven();
+}
+
+TEST_F(WitnessTest, StoppedMirrorAcknowledgesNoFurtherWrite) {
+  servers[1].shard->get_node()->stop([] {});
+  ASSERT_TRUE(world.run_until([&] { return servers[1].has_announced_stop; }, 10s));
+  EXPECT_FALSE(write_value(writer_, kWitnessedBlock, 'b'));
+}
+
+TEST_F(WitnessTest, ExitOfThePeerThatItHasStoredVerifiesIt) {
+  get_client_process(0).pause();
+  kill_server(1);
+  announce_exit_of_mirror();
+  restart_server(0);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_TRUE(find_replica(0)->get_record().pending_cutover().has_proof());
+  commit_epoch(0, 2, {0, 2});
+  EXPECT_EQ(read_in_new_client(), 'a');
+}
+
+TEST_F(WitnessTest, ExitOfThePeerIsNoWitnessForAnOldDiskThatHearsOfItLater) {
+  lose_last_write();
+  absent_nodes = {describe_exit(1)};
+  start_server(0);
+  world.run_for(2s);
+  restart_server(0);
+  expect_unproven();
+}
+
+TEST_F(WitnessTest, EarlierExitOfThePeerIsNoWitness) {
+  kill_server(1);
+  announce_exit_of_mirror();
+  start_server(1);
+  lose_last_write();
+  absent_nodes = {describe_exit(1)};
+  start_server(0);
+  expect_unproven();
+}
+
+TEST_F(WitnessTest, LossOfThePeerReleasesItWithoutProof) {
+  lose_last_write();
+  start_server(0);
+  remove_peer(0);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  commit_epoch(0, 2, {0, 2});
+  EXPECT_EQ(read_in_new_client(), 'a');
+
+  // The operator was wrong, and the write is not deleted.
+  start_server(1);
+  world.run_for(20s);
+  ASSERT_FALSE(is_released(1));
+  EXPECT_EQ(find_replica(1)->decide_release(), Disposal::kKeepLaterWrites);
+}
+
+TEST_F(WitnessTest, StalePeerWithALongerHistoryReleasesIt) {
+  strand_write(writer_, kWitnessedBlock, 'b');
+  world.run_for(100ms);
+  crash_members_and_writer();
+  world.get_fabric().reset_connections(get_host(1));
+  world.get_fabric().heal();
+  servers[0].is_rolled_back = true;
+  start_server(0);
+  start_server(1);
+  world.run_for(5s);
+  ASSERT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
+  ASSERT_EQ(find_replica(1)->get_stored().last_sequence, 1);
+  grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);
+  EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+}
+
+TEST_F(WitnessTest, NodeTakesNoCopyBeforeItHasRegistered) {
+  world.get_fabric().block_link("controller", get_host(2));
+  restart_server(2);
+  kill_server(1);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  EXPECT_FALSE(wait_for_proposal(pb::Proposal::CUTOVER));
+  world.get_fabric().heal();
+  EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+}
+
+TEST_F(WitnessTest, VolumeThatIsNewerThanTheProcessNeedsNone) {
+  config.set_volume_id(kVolumeId + 1);
+  kill_server(3);
+  commit_epoch(2, 3, {2});
+  EXPECT_EQ(read_in_new_client(), 0);
+}
+
+}  // namespace
+}  // namespace bulkhead
