@@ -69,13 +69,12 @@ void DiskDamager::install_old_disk() {
   victim_.roll_back(image->blocks);
 }
 
-bool DiskDamager::install_recent_disk() {
+void DiskDamager::install_recent_disk() {
   victim_.power_off();
-  if (images_.empty()) return false;
+  if (images_.empty()) return;
   const Image& image = random_.draw_chance(0.7) ? images_.back() : random_.draw_element(images_);
   spdlog::debug("OLD DISK of node {} at {}", image.node_id, image.mark.ShortDebugString());
   victim_.roll_back(image.blocks);
-  return true;
 }
 
 void DiskDamager::damage_blocks() {

@@ -19,8 +19,8 @@ class DiskDamager {
   void install_empty_disk();
   // The controller can tell that the disk went back.
   void install_old_disk();
-  // It may be that nobody can. Returns false if there is no image yet.
-  bool install_recent_disk();
+  // It may be that only a peer or a client can.
+  void install_recent_disk();
   void damage_last_batch();
 
   // Flips bits in some blocks, or makes them unreadable.

@@ -44,15 +44,11 @@ DurabilityChecker::DurabilityChecker(World& world, Verdict& verdict, Zone& zone)
 }
 
 VolumeModel& DurabilityChecker::add_volume(VolumeId id) {
-  VolumeModel& model = models_.try_emplace(id, id).first->second;
-  if (outdated_ids_.contains(id)) model.expect_outdated_reads();
-  return model;
+  return models_.try_emplace(id, id).first->second;
 }
 
 void DurabilityChecker::add_clone(VolumeId id, const VolumeModel& snapshot) {
-  VolumeModel& model =
-      models_.try_emplace(id, snapshot.make_clone(id, models_.size())).first->second;
-  if (outdated_ids_.contains(id)) model.expect_outdated_reads();
+  models_.try_emplace(id, snapshot.make_clone(id, models_.size()));
 }
 
 std::set<VolumeId> DurabilityChecker::list_served_volumes(const ServerHost& server) const {
@@ -70,17 +66,6 @@ std::set<VolumeId> DurabilityChecker::list_served_volumes(const ServerHost& serv
 void DurabilityChecker::record_rollback(const ServerHost& server) {
   rolled_back_servers_.insert(server.get_name());
   for (const VolumeId id : list_served_volumes(server)) forkable_ids_.insert(id);
-}
-
-void DurabilityChecker::expect_outdated_members(const ServerHost& server) {
-  for (const VolumeId id : list_served_volumes(server)) {
-    outdated_ids_.insert(id);
-    if (models_.contains(id)) models_.at(id).expect_outdated_reads();
-    // The disk may also have forgotten a seal or a fence.
-    verdict_.suspend_volume_checks(
-        id, {"lost_write", "unstable_read", "torn_block", "two_primaries", "superseded_read",
-             "fenced_io", "fenced_write", "io_error", "call_failed", "record_regressed"});
-  }
 }
 
 void DurabilityChecker::audit_last_copies() {
@@ -183,8 +168,7 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
   if (record.is_deleted()) return;
   const auto members = zone_.get_members(record);
   if (members[0]->get_options().rack == members[1]->get_options().rack) {
-    verdict_.report(VolumeId(record.volume_id()), "shared_rack", "volume {} epoch {}",
-                    record.volume_id(), record.epoch());
+    verdict_.report("shared_rack", "volume {} epoch {}", record.volume_id(), record.epoch());
   }
   if (history.size() < 2) {
     restore_counts_[VolumeId(record.volume_id())] = zone_.get_etcd().get_erase_count();
@@ -197,9 +181,8 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
     check_rebuilt_record(record, previous);
   } else if (record.version() < previous.version() || record.epoch() < previous.epoch() ||
              previous.is_deleted()) {
-    verdict_.report(VolumeId(record.volume_id()), "record_regressed",
-                    "volume {}: version {} follows version {}", record.volume_id(),
-                    record.version(), previous.version());
+    verdict_.report("record_regressed", "volume {}: version {} follows version {}",
+                    record.volume_id(), record.version(), previous.version());
   } else {
     check_seal(record, previous);
   }
@@ -249,9 +232,9 @@ void DurabilityChecker::check_rebuilt_record(const pb::VolumeRecord& record,
         node != nullptr ? node->get_replicas().find_replica(PairId(record.volume_id())) : nullptr;
     if (replica != nullptr && (replica->get_config().version() >= record.version() ||
                                replica->get_epoch() >= record.epoch())) {
-      verdict_.report(VolumeId(record.volume_id()), "record_regressed",
-                      "volume {}: rebuilt with version {}, and {} has {}", record.volume_id(),
-                      record.version(), server->get_name(), replica->get_config().version());
+      verdict_.report("record_regressed", "volume {}: rebuilt with version {}, and {} has {}",
+                      record.volume_id(), record.version(), server->get_name(),
+                      replica->get_config().version());
     }
   }
   const auto previous_members = zone_.get_members(previous);
@@ -310,9 +293,9 @@ void DurabilityChecker::audit_replica(RecoveredDisk& disk, const ServerHost& ser
                                             content.bad_blocks.front())};
     }
     if (violation) {
-      return verdict_.report(VolumeId(record.volume_id()), "lost_write",
-                             "on the disk of {} in epoch {}: {}: {}", server.get_name(),
-                             record.epoch(), violation->check, violation->details);
+      return verdict_.report("lost_write", "on the disk of {} in epoch {}: {}: {}",
+                             server.get_name(), record.epoch(), violation->check,
+                             violation->details);
     }
   }
 }

@@ -41,10 +41,6 @@ class DurabilityChecker {
   [[nodiscard]] bool was_rolled_back(const ServerHost& server) const {
     return rolled_back_servers_.contains(server.get_name());
   }
-  // After a rollback that nobody may be able to notice, the members of the volumes that `server`
-  // has served may lack acknowledged writes. Suspends the checks that assume otherwise, for those.
-  void expect_outdated_members(const ServerHost& server);
-  [[nodiscard]] const std::set<VolumeId>& get_outdated_ids() const { return outdated_ids_; }
   // Every acknowledged write of a live volume must be on some disk, whether or not of a member.
   void audit_last_copies();
 
@@ -80,7 +76,6 @@ class DurabilityChecker {
   std::map<VolumeId, Duration> paired_times_;
   std::set<VolumeId> forkable_ids_;
   std::set<std::string> rolled_back_servers_;
-  std::set<VolumeId> outdated_ids_;
   std::uint64_t audit_count_ = 0;
   bool may_have_bad_blocks_ = false;
 };

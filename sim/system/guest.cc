@@ -127,17 +127,18 @@ void Guest::start_read(ByteRange range) {
   ++pending_count_;
   spdlog::debug("READ volume {} writer {} offset {} length {}", config_.volume_id(), writer_number_,
                 range.offset, range.length);
-  volume_->read(range, [this, read = context_.model.begin_read(range, writer_number_),
-                        writer_number = writer_number_,
-                        settling_number = may_have_other_writer_ ? 0 : writer_number_,
-                        was_fenced = is_fenced()](const Result<Buffer>& data) {
-    if (!complete_operation(data.status(), was_fenced) || writer_number != writer_number_) return;
-    ++context_.counters.read_count;
-    if (const auto violation =
-            context_.model.complete_read(read, settling_number, data->as_span())) {
-      context_.verdict.report(get_volume_id(), *violation);
-    }
-  });
+  volume_->read(
+      range, [this, read = context_.model.begin_read(range), writer_number = writer_number_,
+              settling_number = may_have_other_writer_ ? 0 : writer_number_,
+              was_fenced = is_fenced()](const Result<Buffer>& data) {
+        if (!complete_operation(data.status(), was_fenced) || writer_number != writer_number_)
+          return;
+        ++context_.counters.read_count;
+        if (const auto violation =
+                context_.model.complete_read(read, settling_number, data->as_span())) {
+          context_.verdict.report(*violation);
+        }
+      });
 }
 
 void Guest::start_write(ByteRange range, bool is_zeros) {
@@ -169,15 +170,13 @@ bool Guest::complete_operation(const Status& status, bool was_fenced) {
   --pending_count_;
   if (!status.ok()) {
     if (!absl::IsPermissionDenied(status) || !is_end_expected_) {
-      context_.verdict.report(get_volume_id(), "io_error", "volume {}: {}", config_.volume_id(),
-                              status.ToString());
+      context_.verdict.report("io_error", "volume {}: {}", config_.volume_id(), status.ToString());
     }
     set_active(false);
     return false;
   }
   if (was_fenced) {
-    context_.verdict.report(get_volume_id(), "fenced_io",
-                            "volume {}: an operation of attachment {} has succeeded",
+    context_.verdict.report("fenced_io", "volume {}: an operation of attachment {} has succeeded",
                             config_.volume_id(), get_attachment_number());
   }
   context_.min_attachment_number =

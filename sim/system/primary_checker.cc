@@ -52,9 +52,8 @@ void PrimaryChecker::handle_reply(const SentFrame& frame) {
   for (const auto& [epoch, server] : list_primaries(VolumeId(reply.volume_id()))) {
     if (epoch >= read.mapped() && server->get_name() == frame.sender.name) return;
   }
-  verdict_.report(VolumeId(reply.volume_id()), "superseded_read",
-                  "volume {}: {} has answered after epoch {} replaced it", reply.volume_id(),
-                  frame.sender.name, read.mapped());
+  verdict_.report("superseded_read", "volume {}: {} has answered after epoch {} replaced it",
+                  reply.volume_id(), frame.sender.name, read.mapped());
 }
 
 void PrimaryChecker::check_leases(VolumeId id) {
@@ -63,8 +62,8 @@ void PrimaryChecker::check_leases(VolumeId id) {
     const auto& [latest_epoch, latest_server] = *primaries.rbegin();
     if (epoch != latest_epoch && server->get_node()->get_lease().covers_volume(
                                      get_pair_id(id), server->get_process()->get_time())) {
-      verdict_.report(id, "two_primaries", "volume {}: {} has a lease in epoch {}, and {} is in {}",
-                      id, server->get_name(), epoch, latest_server->get_name(), latest_epoch);
+      verdict_.report("two_primaries", "volume {}: {} has a lease in epoch {}, and {} is in {}", id,
+                      server->get_name(), epoch, latest_server->get_name(), latest_epoch);
     }
   }
 }

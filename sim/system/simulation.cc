@@ -188,22 +188,20 @@ class Simulation {
   void check_recovery() {
     for (const auto& tenant : tenants_) tenant->begin_drain();
     // The audits of the members imply that of the last copies, unless they are off.
-    if (!durability_.get_outdated_ids().empty() || verdict_.is_only_check("deleted_last_copy")) {
+    if (verdict_.is_only_check("deleted_last_copy")) {
       run_for(kCleanupTime);
-      durability_.audit_last_copies();
-      if (!verdict_.is_checked("unhealthy_volume")) return;
-      accept_data_loss();
+      return durability_.audit_last_copies();
     }
     if (!wait_until_clear([this] { return find_waiting_tenant(); }) ||
         !wait_until_clear([this] { return find_unconverged_state(zone_); })) {
       return;
     }
-    for (Tenant* tenant : list_served_tenants()) {
+    for (const auto& tenant : tenants_) {
       if (!wait_until_clear([&] { return tenant->get_snapshots().find_missing_copy(); })) return;
     }
     // The audits read all snapshots from the stores at once, past the servers' limits on reads.
     verdict_.suspend_checks({"long_turn"});
-    for (Tenant* tenant : list_served_tenants()) {
+    for (const auto& tenant : tenants_) {
       tenant->get_snapshots().audit_copies();
       // The only holder of a block may still be starting.
       const auto audit_until_readable = [&] {
@@ -214,7 +212,7 @@ class Simulation {
       if (!wait_until_clear(audit_until_readable)) return;
     }
     verdict_.resume_checks({"long_turn"});
-    for (Tenant* tenant : list_served_tenants()) {
+    for (const auto& tenant : tenants_) {
       if (tenant->is_drained()) tenant->get_guest().read_whole_volume();
     }
     wait_until_clear([this] { return find_waiting_tenant(); });
@@ -224,28 +222,8 @@ class Simulation {
     }
   }
 
-  // No write is gone unless the operator gives it up, and the operator can then restore every pair.
-  void accept_data_loss() {
-    // A promoted copy keeps the former primary as its mirror, in any rack, until that is replaced.
-    for (const VolumeId id : durability_.get_outdated_ids()) {
-      verdict_.suspend_volume_checks(id, {"stale_read", "shared_rack"});
-    }
-    faults_.get_operator().accept_data_loss();
-  }
-
-  // A promotion ends the attachment, and a guest that has seen a lost write waits for it for ever.
-  [[nodiscard]] std::vector<Tenant*> list_served_tenants() const {
-    std::vector<Tenant*> tenants;
-    for (const auto& tenant : tenants_) {
-      if (!durability_.get_outdated_ids().contains(tenant->get_volume_id())) {
-        tenants.push_back(tenant.get());
-      }
-    }
-    return tenants;
-  }
-
   [[nodiscard]] std::optional<Violation> find_waiting_tenant() const {
-    for (const Tenant* tenant : list_served_tenants()) {
+    for (const auto& tenant : tenants_) {
       if (!tenant->is_drained()) return Violation{"stuck_tenant", tenant->describe_state()};
     }
     if (!faults_.is_stopped()) return Violation{"stuck_operator", "placement does not answer"};
@@ -259,9 +237,7 @@ class Simulation {
     zone_.get_controller_client().call(request, 5s, [this](const auto& reply) {
       if (reply.ok()) healthy_count_ = reply->zone_status().healthy_count();
     });
-    if (healthy_count_ >= list_served_tenants().size() && healthy_count_ <= tenants_.size()) {
-      return std::nullopt;
-    }
+    if (healthy_count_ == tenants_.size()) return std::nullopt;
     return Violation{"unhealthy_volume", fmt::format("the controller reports {} of {} as healthy",
                                                      healthy_count_, tenants_.size())};
   }

@@ -81,7 +81,6 @@ void SnapshotChecker::audit_copy(ServerHost& server, Snapshot& snapshot, const C
 
 void SnapshotChecker::check_content(Snapshot& snapshot, const Cut& cut, ByteRange range,
                                     const ReadResult& content) {
-  if (snapshot.model->may_be_outdated()) snapshot.content.expect_outdated_reads();
   const std::size_t word_count = snapshot.first_words.size();
   for (std::uint64_t start = 0; start < range.length; start += kBlockSize) {
     const std::uint64_t offset = range.offset + start;

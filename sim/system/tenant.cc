@@ -369,7 +369,7 @@ void Tenant::send_request(const pb::ControllerRequest& request, const Continuati
           return continuation(reply);
         }
         if (!is_transient(reply.status())) {
-          return workload_.verdict.report(volume_id_, "call_failed", "{}: {}", describe_state(),
+          return workload_.verdict.report("call_failed", "{}: {}", describe_state(),
                                           reply.status().ToString());
         }
         workload_.world.schedule(random_.draw_duration({}, 500ms), [this, request, continuation] {

@@ -29,17 +29,6 @@ class Verdict {
     report({check, fmt::format(format, std::forward<Arguments>(arguments)...)});
   }
 
-  // Unless the check is suspended for that volume.
-  template <typename... Arguments>
-  void report(VolumeId id, const char* check, fmt::format_string<Arguments...> format,
-              Arguments&&... arguments) {
-    report(id, {check, fmt::format(format, std::forward<Arguments>(arguments)...)});
-  }
-
-  void report(VolumeId id, const Violation& violation) {
-    if (!suspended_volume_checks_.contains({id, violation.check})) report(violation);
-  }
-
   void report(const Violation& violation) {
     if (violation_ || !is_checked(violation.check)) return;
     violation_ = violation;
@@ -49,11 +38,6 @@ class Verdict {
   // For a fault outside of what the checks assume. Suspensions of one check nest.
   void suspend_checks(const std::vector<std::string>& checks) {
     suspended_checks_.insert(checks.begin(), checks.end());
-  }
-
-  // For the rest of the run.
-  void suspend_volume_checks(VolumeId id, const std::vector<std::string>& checks) {
-    for (const std::string& check : checks) suspended_volume_checks_.emplace(id, check);
   }
 
   void resume_checks(const std::vector<std::string>& checks) {
@@ -70,7 +54,6 @@ class Verdict {
   std::string only_check_;
   std::optional<Violation> violation_;
   std::multiset<std::string> suspended_checks_;
-  std::set<std::pair<VolumeId, std::string>> suspended_volume_checks_;
 };
 
 }  // namespace bulkhead::sim

@@ -40,7 +40,6 @@ void VolumeModel::add_concurrent_writes(const VolumeModel& volume) {
 
 std::optional<Violation> VolumeModel::check_crash_consistency(
     const std::map<std::uint64_t, std::uint64_t>& words) const {
-  if (may_be_outdated_) return std::nullopt;
   std::uint64_t newest_number = 0;
   for (const auto& [offset, word] : words)
     newest_number = std::max(newest_number, get_write_number(word));
@@ -177,14 +176,11 @@ bool VolumeModel::is_write_stored(const Write& write, std::uint64_t offset,
       });
 }
 
-VolumeModel::Read VolumeModel::begin_read(ByteRange range, std::uint64_t writer_number) const {
-  Read read{.range = range, .revert_count = revert_count_, .writer_number = writer_number};
+VolumeModel::Read VolumeModel::begin_read(ByteRange range) const {
+  Read read{.range = range, .revert_count = revert_count_};
   read.oldest_allowed.reserve(range.length / kSectorSize);
   for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += kSectorSize) {
-    const Sector& sector = get_sector(offset);
-    const bool is_own_write = sector.newest_acknowledged.writer_number == writer_number;
-    const Order own_order = is_own_write ? sector.newest_acknowledged : Order();
-    read.oldest_allowed.push_back(may_be_outdated_ ? own_order : sector.newest_visible);
+    read.oldest_allowed.push_back(get_sector(offset).newest_visible);
   }
   return read;
 }
@@ -221,7 +217,7 @@ std::optional<Violation> VolumeModel::complete_read(const Read& read, std::uint6
 std::optional<Violation> VolumeModel::check_content(ByteRange range,
                                                     std::span<const std::uint8_t> data) const {
   std::vector<const Write*> matches;
-  return match_writes(begin_read(range, 0), data, matches);
+  return match_writes(begin_read(range), data, matches);
 }
 
 bool VolumeModel::holds_acknowledged_write(std::uint64_t offset,
@@ -239,9 +235,7 @@ std::optional<Violation> VolumeModel::match_writes(const Read& read,
     const std::uint64_t offset = read.range.offset + index * kSectorSize;
     const auto sector = data.subspan(index * kSectorSize, kSectorSize);
     const std::uint64_t word = load_word(sector, 0);
-    Order oldest_allowed = read.oldest_allowed[index];
-    // The read may have been waiting since before the rollback.
-    if (may_be_outdated_ && oldest_allowed.writer_number != read.writer_number) oldest_allowed = {};
+    const Order oldest_allowed = read.oldest_allowed[index];
     const bool is_uniform =
         std::memcmp(sector.data(), &sector[kWordSize], kSectorSize - kWordSize) == 0;
     const Write* write = is_uniform ? find_write(offset, word, oldest_allowed) : nullptr;
@@ -275,7 +269,7 @@ const VolumeModel::Write* VolumeModel::find_write(std::uint64_t offset, std::uin
                                                   Order oldest_allowed) const {
   const auto is_match = [&](const Write& write) {
     return write.order >= oldest_allowed && covers(write, offset) &&
-           get_word(write, offset) == word && (!write.is_reverted || may_be_outdated_);
+           get_word(write, offset) == word && !write.is_reverted;
   };
   const std::uint64_t number = word != 0 ? get_write_number(word) : oldest_allowed.write_number;
   if (number < writes_.size() && is_match(writes_[number])) return &writes_[number];

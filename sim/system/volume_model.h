@@ -48,7 +48,6 @@ class VolumeModel {
     ByteRange range;
     std::vector<Order> oldest_allowed;  // For each sector.
     std::uint32_t revert_count = 0;
-    std::uint64_t writer_number = 0;
   };
 
   explicit VolumeModel(VolumeId id);
@@ -81,7 +80,7 @@ class VolumeModel {
   [[nodiscard]] bool is_write_stored(const Write& write, std::uint64_t offset,
                                      absl::FunctionRef<bool(std::uint64_t)> is_stored) const;
 
-  [[nodiscard]] Read begin_read(ByteRange range, std::uint64_t writer_number) const;
+  [[nodiscard]] Read begin_read(ByteRange range) const;
   std::optional<Violation> complete_read(const Read& read, std::uint64_t writer_number,
                                          std::span<const std::uint8_t> data);
   // For data that no client has seen, such as the content of a disk. Changes nothing.
@@ -90,10 +89,6 @@ class VolumeModel {
   // Whether `data` has the sector's newest acknowledged write or a later one.
   [[nodiscard]] bool holds_acknowledged_write(std::uint64_t offset,
                                               std::span<const std::uint8_t> data) const;
-
-  // From now on a read may miss any write that was not acknowledged to its own writer.
-  void expect_outdated_reads() { may_be_outdated_ = true; }
-  [[nodiscard]] bool may_be_outdated() const { return may_be_outdated_; }
 
   // Sorted ranges of at most kMaxIoSize bytes that cover a small `span`, and every block of a large
   // one that a write has touched.
@@ -135,7 +130,6 @@ class VolumeModel {
   std::vector<Acknowledgement> acknowledgements_;
   // By block index.
   absl::flat_hash_map<std::uint64_t, std::array<Sector, kBlockSize / kSectorSize>> blocks_;
-  bool may_be_outdated_ = false;
   bool is_reverting_ = false;
   std::uint32_t revert_count_ = 0;
   std::uint32_t first_unreverted_number_ = 0;  // Of the writes that began after the last revert.

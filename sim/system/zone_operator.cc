@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/segment_layout.h"
-
 namespace bulkhead::sim {
 
 namespace {
@@ -90,6 +88,7 @@ void ZoneOperator::begin_cleanup() {
   if (is_victim_lost_ && (was_restored || world_.get_random().draw_chance(0.3))) {
     remove_lost_victim();
   }
+  if (is_victim_lost_) world_.schedule(10s, [this] { remove_awaited_victim(); });
   // A delayed duplicate of a drain call may take effect after the call that ended the drain.
   world_.schedule(10s, [this] {
     for (const Host* server : drained_servers_) {
@@ -107,7 +106,6 @@ void ZoneOperator::discard_kept_copies() {
     if (server->get_node() == nullptr) continue;
     for (const auto& [id, replica] : server->get_node()->get_replicas().get_replicas()) {
       const VolumeId volume_id = get_volume_id(id);
-      const bool is_outdated = durability.get_outdated_ids().contains(volume_id);
       const Disposal disposal = replica.decide_release();
       const DisposalFacts facts = replica.collect_disposal_facts(DisposalFacts::Cause::kRelease);
       const bool supplies_blocks = awaits_repair(facts.primary) || awaits_repair(facts.mirror);
@@ -119,7 +117,7 @@ void ZoneOperator::discard_kept_copies() {
       if (replica.is_former_member() && is_needed && !has_other_target(zone_, id)) {
         world_.schedule({}, [this] { add_capacity(); });
       }
-      if (disposal < Disposal::kKeepLaterWrites || (is_outdated && !accepts_data_loss_)) continue;
+      if (disposal < Disposal::kKeepLaterWrites) continue;
       const Zone::RecordHistory& history = zone_.get_volumes().at(volume_id);
       const bool is_justified = disposal == Disposal::kKeepLaterWrites
                                     ? durability.was_removed_without_proof(volume_id, *server)
@@ -127,7 +125,7 @@ void ZoneOperator::discard_kept_copies() {
                                           (durability.was_rolled_back(*server) &&
                                            has_uncommitted_cutover(replica, history));
       if (!is_justified && !durability.may_have_forked(volume_id)) continue;
-      if (supplies_blocks && !is_outdated) continue;
+      if (supplies_blocks) continue;
       spdlog::debug("DISCARD volume {} on {}", id, server->get_name());
       pb::ControllerRequest request;
       request.set_is_operator(true);
@@ -140,41 +138,22 @@ void ZoneOperator::discard_kept_copies() {
   world_.schedule(10s, [this] { discard_kept_copies(); });
 }
 
-void ZoneOperator::accept_data_loss() {
-  accepts_data_loss_ = true;
-  // Stale members and kept copies occupy the other targets.
-  has_added_capacity_ = false;
-  add_capacity();
-  promote_newest_copies();
-}
-
-// The controller refuses a promotion while a member is usable.
-void ZoneOperator::promote_newest_copies() {
-  for (const VolumeId id : workload_.durability.get_outdated_ids()) {
-    const Zone::RecordHistory& history = zone_.get_volumes().at(id);
-    if (history.back().is_deleted()) continue;
-    pb::ControllerRequest request;
-    request.set_is_operator(true);
-    request.mutable_volume()->set_volume_id(get_owner_id(history.back()));
-    request.mutable_list_kept_copies();
-    const std::uint64_t index = get_segment_index(history.back());
-    zone_.get_controller_client().call(
-        request, 5s, [this, request, index](const auto& reply) mutable {
-          if (!reply.ok()) return;
-          const auto& copies = reply->volume().kept_copies();
-          const auto newest = std::ranges::find_if(copies, [&](const pb::KeptCopyStatus& copy) {
-            return copy.is_up() && copy.segment_index() == index;
-          });
-          if (newest == copies.end()) return;
-          spdlog::debug("PROMOTE volume {} on {}", request.volume().volume_id(),
-                        newest->server_name());
-          request.mutable_promote_copy()->set_segment_index(index);
-          request.mutable_promote_copy()->set_server_name(newest->server_name());
-          request.mutable_promote_copy()->set_last_sequence(newest->copy().last_sequence());
-          zone_.get_controller_client().call(request, 5s, [](const auto&) {});
-        });
+// Only once a restarted peer has waited for it, so that any other wait for an operator is a
+// failure.
+void ZoneOperator::remove_awaited_victim() {
+  const auto awaits_victim = [this](const auto& entry) {
+    return entry.second.is_awaiting_witness() &&
+           entry.second.get_peer().server_name() == damager_.get_victim().get_name();
+  };
+  for (const auto& server : zone_.get_servers()) {
+    Node* node = server->get_node();
+    if (node != nullptr &&
+        std::ranges::any_of(node->get_replicas().get_replicas(), awaits_victim)) {
+      remove_victim();
+      break;
+    }
   }
-  world_.schedule(10s, [this] { promote_newest_copies(); });
+  world_.schedule(10s, [this] { remove_awaited_victim(); });
 }
 
 // A rebuild waits for every node, and a late report may name a further one of the lost server.

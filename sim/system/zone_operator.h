@@ -26,17 +26,14 @@ class ZoneOperator {
 
   // Call it when the faults have stopped.
   void begin_cleanup();
-  // Gives up the acknowledged writes that the members lack: from now on, promotes the newest copy
-  // of each volume without a usable member, and discards kept copies.
-  void accept_data_loss();
 
  private:
   void set_server_mode(const Host& server, pb::SetServerMode::Mode mode,
                        std::function<void()> on_done);
   void remove_lost_victim();
+  void remove_awaited_victim();
   void add_capacity();
   void discard_kept_copies();
-  void promote_newest_copies();
 
   Workload& workload_;
   World& world_;
@@ -45,7 +42,6 @@ class ZoneOperator {
   std::vector<const Host*> drained_servers_;
   bool is_changing_mode_ = false;
   bool is_victim_lost_ = false;
-  bool accepts_data_loss_ = false;
   bool has_added_capacity_ = false;
 };
 

@@ -14,9 +14,7 @@ void install_old_disk(FaultContext& context, Host& /*target*/) {
   context.start_later(context.damager.get_victim());
 }
 
-// Only a peer or a client may know that the disk went back, and both may be away, so the zone may
-// serve old data. It must not destroy the newer data, nor serve old data to the client that wrote
-// it.
+// Only a peer or a client may know that the disk went back, and both may be away.
 void install_unwitnessed_disk(FaultContext& context, Host& /*target*/) {
   context.damager.take_image();
   if (context.random.draw_chance(0.5)) {
@@ -26,8 +24,7 @@ void install_unwitnessed_disk(FaultContext& context, Host& /*target*/) {
     }
   }
   const auto inject = [&context] {
-    if (context.damager.install_recent_disk())
-      context.workload.durability.expect_outdated_members(context.damager.get_victim());
+    context.damager.install_recent_disk();
     context.crash_hosts_with_victim();
   };
   if (context.random.draw_chance(0.5)) return context.inject_after_write(inject);

@@ -21,7 +21,7 @@ class VolumeModelTest : public testing::Test {
     return model_.complete_read(read, writer_number, data.as_span()).value_or(Violation()).check;
   }
   std::string check_read(const Buffer& data, std::uint64_t writer_number = 1) {
-    return complete_read(model_.begin_read(kBlock, writer_number), data, writer_number);
+    return complete_read(model_.begin_read(kBlock), data, writer_number);
   }
 
   VolumeModel model_{VolumeId(7)};
@@ -30,7 +30,7 @@ class VolumeModelTest : public testing::Test {
 
 TEST_F(VolumeModelTest, AcknowledgedWriteHidesOlderDataFromLaterReadsOnly) {
   const auto& write = begin_write();
-  const auto concurrent_read = model_.begin_read(kBlock, 1);
+  const auto concurrent_read = model_.begin_read(kBlock);
   model_.complete_write(write);
   EXPECT_EQ(complete_read(concurrent_read, zeros_), "");
   EXPECT_EQ(check_read(zeros_), "stale_read");
@@ -58,7 +58,7 @@ TEST_F(VolumeModelTest, TornFlippedAndMisplacedBlocksAreRejected) {
   data = model_.make_data(write);
   data.data()[100] ^= 1;
   EXPECT_EQ(check_read(data), "corrupt_read");
-  EXPECT_EQ(complete_read(model_.begin_read({0, kBlockSize}, 1), model_.make_data(write)),
+  EXPECT_EQ(complete_read(model_.begin_read({0, kBlockSize}), model_.make_data(write)),
             "corrupt_read");
 }
 
@@ -74,11 +74,10 @@ TEST_F(VolumeModelTest, SettledWriteStaysHiddenFromEveryLaterWriter) {
   EXPECT_EQ(check_read(abandoned_data, 3), "unstable_read");
 }
 
-TEST_F(VolumeModelTest, OutdatedVolumeStillOwesEachWriterItsOwnWrites) {
+TEST_F(VolumeModelTest, AcknowledgedWriteIsOwedToEveryWriter) {
   model_.complete_write(begin_write(1));
-  model_.expect_outdated_reads();
   EXPECT_EQ(check_read(zeros_, 1), "stale_read");
-  EXPECT_EQ(check_read(zeros_, 2), "");
+  EXPECT_EQ(check_read(zeros_, 2), "stale_read");
   EXPECT_FALSE(model_.holds_acknowledged_write(kBlock.offset, zeros_.as_span()));
 }
 
