@@ -20,6 +20,13 @@ bool is_retryable(int http_status) {
   return http_status == 429 || (http_status >= 502 && http_status <= 504);
 }
 
+// Whether another instance may do better. `pending` shows that this one has reached the zone.
+bool may_be_cut_off(const HttpResponse& response) {
+  if (response.status < 502 || response.status > 504) return false;
+  json body = json::parse(response.body, nullptr, false);
+  return !body.is_object() || !body["error"].is_object() || body["error"]["code"] != "pending";
+}
+
 Duration get_retry_after(const HttpResponse& response) {
   std::uint32_t seconds = 0;
   const std::string text(find_header(response.headers, "Retry-After").value_or(""));
@@ -124,6 +131,8 @@ void ApiClient::handle_response(PendingCall& pending, const Result<HttpResponse>
   const std::string& address = config_.api_addresses[pending.client_index];
   std::optional<Duration> delay;
   if (response.ok()) {
+    if (may_be_cut_off(*response))
+      pending.client_index = (pending.client_index + 1) % clients_.size();
     preferred_index_ = pending.client_index;
     pending.result = decode_response(*response);
     if (is_retryable(response->status)) {
