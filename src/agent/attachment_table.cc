@@ -85,11 +85,38 @@ void AttachmentTable::add(const pb::AttachmentDocument& attachment,
   const bool was_exported = entries_.contains(attachment.id());
   Result<ExportedVolume> volume = save_and_export(attachment);
   if (!volume.ok() || !was_exported) return on_done(std::move(volume));
-  // A hand-back's attachment number must be durable before the reply. The export has posted it to
-  // `loop_` by now, so the entry has it when this callback runs.
-  loop_.post([this, id = attachment.id(), on_done = std::move(on_done)]() mutable {
-    on_done(save_entry(id));
+  save_after_refresh(attachment.id(), std::move(on_done));
+}
+
+// A hand-back's attachment number must be durable before the reply. The export has posted it to
+// `loop_` by now, so the entry has it when this callback runs.
+void AttachmentTable::save_after_refresh(const std::string& volume_id,
+                                         absl::AnyInvocable<void(Result<ExportedVolume>)> on_done) {
+  loop_.post([this, volume_id, on_done = std::move(on_done)]() mutable {
+    on_done(save_entry(volume_id));
   });
+}
+
+void AttachmentTable::refresh(const std::string& volume_id,
+                              absl::AnyInvocable<void(Result<ExportedVolume>)> on_done) {
+  const auto found = entries_.find(volume_id);
+  if (found == entries_.end()) {
+    return on_done(
+        make_error(StatusCode::kFailedPrecondition, "volume {} is not attached", volume_id));
+  }
+  auto on_refreshed = [this, volume_id, export_id = found->second.export_id,
+                       on_done = std::move(on_done)](const Status& status) mutable {
+    const Entry* entry = find_entry(volume_id, export_id);
+    if (!status.ok() || entry == nullptr) {
+      return on_done(make_error(StatusCode::kUnavailable, "cannot refresh volume {}: {}", volume_id,
+                                status.ok() ? "its export has stopped" : get_message(status)));
+    }
+    // Only one segment may have heard of the attachment number.
+    threads_[entry->thread_index]->refresh_attachment(export_id, entry->attachment.config());
+    save_after_refresh(volume_id, std::move(on_done));
+  };
+  threads_[found->second.thread_index]->refresh_config(found->second.export_id,
+                                                       start_export_call(std::move(on_refreshed)));
 }
 
 Result<ExportedVolume> AttachmentTable::save_entry(const std::string& volume_id) {
@@ -149,16 +176,46 @@ void AttachmentTable::settle(const std::string& volume_id,
                               "volume {} is in use by {} NBD connection{}",
                               entry->second.attachment.name(), count, count == 1 ? "" : "s"));
   }
-  const std::uint64_t call_id = ++last_settle_call_id_;
-  const auto finish_call = [this, call_id](bool is_settled) {
-    if (auto node = settle_calls_.extract(call_id)) node.mapped().on_done(is_settled);
+  StatusCallback finish_call = start_export_call(
+      [on_done = std::move(on_done)](const Status& status) mutable { on_done(status.ok()); });
+  threads_[entry->second.thread_index]->settle_export(
+      entry->second.export_id,
+      [finish_call = std::move(finish_call)]() mutable { finish_call(Status()); });
+}
+
+AttachmentTable::StatusCallback AttachmentTable::start_export_call(StatusCallback on_done) {
+  const std::uint64_t call_id = ++last_export_call_id_;
+  const auto finish_call = [this, call_id](const Status& status) {
+    if (auto node = export_calls_.extract(call_id)) node.mapped().on_done(status);
   };
-  SettleCall& call = settle_calls_.try_emplace(call_id, loop_).first->second;
+  ExportCall& call = export_calls_.try_emplace(call_id, loop_).first->second;
   call.on_done = std::move(on_done);
-  call.timer.start(kDrainTimeout, [finish_call] { finish_call(false); });
-  threads_[entry->second.thread_index]->settle_export(entry->second.export_id, [this, finish_call] {
-    loop_.post([finish_call] { finish_call(true); });
+  call.timer.start(kDrainTimeout, [finish_call] {
+    finish_call(absl::DeadlineExceededError("neither its primary nor the controller has answered"));
   });
+  return [this, finish_call](const Status& status) {
+    loop_.post([finish_call, status] { finish_call(status); });
+  };
+}
+
+// Until its handover, the destination of a live migration has the source's attachment number, and
+// so had every earlier destination. The number then names only an attachment that has ended.
+void AttachmentTable::remove_if_ended(const Entry& entry,
+                                      absl::AnyInvocable<void(Result<bool>)> on_done) {
+  auto on_refreshed = [this, volume_id = entry.attachment.id(), export_id = entry.export_id,
+                       on_done = std::move(on_done)](const Status& status) mutable {
+    if (status.ok()) return on_done(false);
+    if (find_entry(volume_id, export_id) == nullptr) {
+      if (entries_.contains(volume_id)) return on_done(true);  // A later one has replaced it.
+    } else if (!absl::IsPermissionDenied(status)) {
+      return on_done(make_error(StatusCode::kUnavailable,
+                                "cannot tell whether the attachment of volume {} has ended: {}",
+                                volume_id, get_message(status)));
+    }
+    remove(volume_id, std::nullopt, std::move(on_done));
+  };
+  threads_[entry.thread_index]->refresh_config(entry.export_id,
+                                               start_export_call(std::move(on_refreshed)));
 }
 
 void AttachmentTable::remove(const std::string& volume_id,
@@ -174,6 +231,11 @@ void AttachmentTable::remove(const std::string& volume_id,
   if (attachment_number &&
       *attachment_number != entry->second.attachment.config().attachment_number()) {
     return on_done(false);
+  }
+  if (const pb::Attachment& attachment = entry->second.attachment.config().attachment();
+      attachment_number && attachment.is_read_only() && attachment.has_peer() &&
+      !attachment.peer().is_source()) {
+    return remove_if_ended(entry->second, std::move(on_done));
   }
   if (Status status = store_.remove(volume_id); !status.ok()) return on_done(std::move(status));
   spdlog::info("detaching volume {}", volume_id);

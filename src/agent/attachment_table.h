@@ -32,6 +32,11 @@ class AttachmentTable {
   // `on_done` receives whether the writes in progress have completed within a few seconds.
   // Fails while the volume has a client.
   void settle(const std::string& volume_id, absl::AnyInvocable<void(Result<bool>)> on_done);
+  // Like a repeated add(), for an attachment whose attach call cannot be repeated. It asks the
+  // zone.
+  void refresh(const std::string& volume_id,
+               absl::AnyInvocable<void(Result<ExportedVolume>)> on_done);
+
   // `on_done` receives whether the volume was attached, after its requests have drained. With an
   // `attachment_number`, any other attachment of the volume stays.
   void remove(const std::string& volume_id, std::optional<std::uint64_t> attachment_number,
@@ -53,15 +58,22 @@ class AttachmentTable {
     ExportThread::ExportId export_id = 0;
     std::size_t thread_index = 0;
   };
-  struct SettleCall {
-    explicit SettleCall(Runtime& runtime) : timer(runtime) {}
-    absl::AnyInvocable<void(Result<bool>)> on_done;
+  using StatusCallback = AttachedVolume::WriteCallback;
+  struct ExportCall {
+    explicit ExportCall(Runtime& runtime) : timer(runtime) {}
+    StatusCallback on_done;
     Timer timer;
   };
   using EntryMap = std::map<std::string, Entry>;
 
   Result<ExportedVolume> save_and_export(pb::AttachmentDocument attachment);
   Result<ExportedVolume> save_entry(const std::string& volume_id);
+  void save_after_refresh(const std::string& volume_id,
+                          absl::AnyInvocable<void(Result<ExportedVolume>)> on_done);
+  // Returns a completion for an export's thread. `on_done` runs on the main loop, with
+  // DEADLINE_EXCEEDED if that completion does not run within a few seconds.
+  StatusCallback start_export_call(StatusCallback on_done);
+  void remove_if_ended(const Entry& entry, absl::AnyInvocable<void(Result<bool>)> on_done);
   Status start_export(const pb::AttachmentDocument& attachment,
                       SuspendedExport* suspended = nullptr);
   void stop_export(EntryMap::iterator entry, Duration drain_timeout, Callback on_stopped);
@@ -79,8 +91,8 @@ class AttachmentTable {
   EntryMap entries_;
   // Callbacks that wait for the drain of a volume, by volume id.
   std::map<std::string, std::vector<Callback>> draining_;
-  std::map<std::uint64_t, SettleCall> settle_calls_;
-  std::uint64_t last_settle_call_id_ = 0;
+  std::map<std::uint64_t, ExportCall> export_calls_;
+  std::uint64_t last_export_call_id_ = 0;
   std::set<std::string> unsaved_ids_;
   std::string last_saved_id_;  // Also if that attempt failed.
   Timer save_timer_;

@@ -64,6 +64,12 @@ Status AgentClient::settle_attachment(const ExportedVolume& volume) {
       .status();
 }
 
+Status AgentClient::refresh_attachment(const ExportedVolume& volume) {
+  return call<ExportedVolume>({.method = "POST", .target = get_target(volume) + "/refresh"},
+                              "/attachment")
+      .status();
+}
+
 Status AgentClient::remove_attachment(const ExportedVolume& volume) {
   std::string target = get_target(volume);
   if (volume.attachment_number != 0) {

@@ -40,6 +40,8 @@ class AgentClient {
   // Waits a few seconds for the writes in progress, and changes nothing. Fails with
   // FAILED_PRECONDITION while the volume has a client, and with UNIMPLEMENTED on an agent of 0.2.0.
   Status settle_attachment(const ExportedVolume& volume);
+  // Makes the agent fetch the attachment's present state from the zone.
+  Status refresh_attachment(const ExportedVolume& volume);
   // Succeeds, without effect, if the agent no longer has this attachment of the volume.
   Status remove_attachment(const ExportedVolume& volume);
 

@@ -85,6 +85,10 @@ void handle_request(AttachmentTable& table, const AgentIdentity& identity,
   if (is_call("POST", {"v1", "attachments", "*", "settle"})) {
     return table.settle(target->segments[2], make_replier<bool>("is_settled", std::move(respond)));
   }
+  if (is_call("POST", {"v1", "attachments", "*", "refresh"})) {
+    return table.refresh(target->segments[2],
+                         make_replier<ExportedVolume>("attachment", std::move(respond)));
+  }
   if (is_call("DELETE", {"v1", "attachments", "*"})) {
     auto reply = make_replier<bool>("was_attached", std::move(respond));
     const auto number = parse_attachment_number(*target);

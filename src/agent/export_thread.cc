@@ -76,6 +76,10 @@ void ExportThread::refresh_attachment(ExportId id, const pb::VolumeConfig& confi
   run_and_wait([&] { exports_.at(id).refresh_attachment(config); });
 }
 
+void ExportThread::refresh_config(ExportId id, AttachedVolume::WriteCallback on_done) {
+  run_and_wait([&] { exports_.at(id).refresh_config(std::move(on_done)); });
+}
+
 void ExportThread::remove_export(ExportId id, Duration drain_timeout, Callback on_removed) {
   run_and_wait([&] {
     exports_.at(id).drain(drain_timeout, [this, id, on_removed = std::move(on_removed)]() mutable {

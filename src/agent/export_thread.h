@@ -32,6 +32,8 @@ class ExportThread {
   std::future<SuspendedExport> suspend_export(ExportId id, PayloadWriter& payloads);
   std::size_t count_clients(ExportId id);
   void refresh_attachment(ExportId id, const pb::VolumeConfig& config);
+  // `on_done` may never run if the export is removed first.
+  void refresh_config(ExportId id, AttachedVolume::WriteCallback on_done);
   // Returns when the socket is gone. `on_removed` runs after the export has drained.
   void remove_export(ExportId id, Duration drain_timeout, Callback on_removed);
   // `on_settled` never runs if the export is removed first.

@@ -11,8 +11,7 @@ namespace bulkhead {
 namespace {
 
 constexpr std::size_t kMaxConnectionCount = 128;
-constexpr Duration kRefreshTimeout = std::chrono::seconds(1);
-constexpr Duration kSessionCheckInterval = std::chrono::seconds(5);
+constexpr Duration kSessionCheckInterval = std::chrono::seconds(4);
 
 StreamListenOptions make_listen_options(const std::filesystem::path& socket_path) {
   return {.address = make_unix_address(socket_path), .max_stream_count = kMaxConnectionCount};
@@ -28,7 +27,6 @@ VolumeExport::VolumeExport(EventLoop& loop, BlockClient& client, nbd::MemoryPool
               client.open_volume(to_volume_attachment(attachment),
                                  track_attachment(std::move(handlers))),
               {attachment.name(), attachment.id()}),
-      refresh_timer_(loop),
       session_timer_(loop),
       drain_timer_(loop) {
   schedule_session_check();
@@ -68,7 +66,7 @@ Status VolumeExport::listen(const std::filesystem::path& socket_path) {
   socket_path_ = socket_path;
   BULKHEAD_RETURN_IF_ERROR(open_listener());
   // The attachment may have ended while no agent was running.
-  refresh_config();
+  start_connections();
   return share_with_directory_group(socket_path);
 }
 
@@ -90,7 +88,7 @@ void VolumeExport::resume(SuspendedExport suspended, const std::filesystem::path
         listener_->adopt_stream(std::move(suspended.sockets[streams.size()]), connection.input()));
   }
   server_.resume(suspended.state, suspended.payloads, std::move(streams));
-  refresh_config();
+  start_connections();
 }
 
 void VolumeExport::suspend(PayloadWriter& payloads,
@@ -107,22 +105,18 @@ void VolumeExport::suspend(PayloadWriter& payloads,
 
 void VolumeExport::accept_connection(std::unique_ptr<Stream> stream) {
   server_.add_connection(std::move(stream));
-  refresh_config();
+  start_connections();
 }
 
-// NBD states the size only in the handshake, and an idle volume does not hear of a resize. The
-// handshake therefore waits for one request to the primary, unless the primary is slow to answer.
-void VolumeExport::refresh_config() {
-  if (std::exchange(is_refreshing_, true)) {
-    if (!refresh_timer_.is_pending()) server_.start_connections();
-    return;
-  }
-  refresh_timer_.start(kRefreshTimeout, [this] { server_.start_connections(); });
-  server_.get_volume().get_block_status({0, kBlockSize}, [this](const Result<BlockStatus>& status) {
+// NBD states the size only in the handshake, and an idle volume does not hear of a resize. So a
+// handshake waits for a refresh that began after its connection was accepted.
+void VolumeExport::start_connections() {
+  if (std::exchange(is_refreshing_, true)) return;
+  refresh_config([this, count = server_.get_added_count()](const Status& status) {
     is_refreshing_ = false;
-    refresh_timer_.stop();
-    // Once the attachment has ended, drain() closes the connections.
-    if (status.ok() || absl::IsDataLoss(status.status())) server_.start_connections();
+    if (!status.ok()) return;  // The attachment has ended, and drain() closes the connections.
+    server_.start_connections(count);
+    if (server_.get_added_count() > count) start_connections();
   });
 }
 

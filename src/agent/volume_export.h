@@ -33,6 +33,9 @@ class VolumeExport {
   void refresh_attachment(const pb::VolumeConfig& config) {
     server_.get_volume().refresh_attachment(config);
   }
+  void refresh_config(AttachedVolume::WriteCallback on_done) {
+    server_.get_volume().refresh_config(std::move(on_done));
+  }
   // Removes the socket and answers the requests in progress. `on_drained` runs when the volume is
   // settled or `timeout` has passed, and may destroy the export.
   void drain(Duration timeout, Callback on_drained);
@@ -41,7 +44,7 @@ class VolumeExport {
   VolumeHandlers track_attachment(VolumeHandlers handlers);
   Status open_listener();
   void accept_connection(std::unique_ptr<Stream> stream);
-  void refresh_config();
+  void start_connections();
   void schedule_session_check();
 
   EventLoop& loop_;
@@ -50,7 +53,6 @@ class VolumeExport {
   std::filesystem::path socket_path_;
   std::unique_ptr<StreamListener> listener_;
   bool is_refreshing_ = false;
-  Timer refresh_timer_;
   Timer session_timer_;
   Callback on_drained_;
   Timer drain_timer_;

@@ -130,6 +130,11 @@ bool names_snapshot(const CliSession& session) {
   return session.arguments.get_text("NAME").find('@') != std::string::npos;
 }
 
+// The id of a snapshot's export is VOLUME_ID, an underscore and the snapshot's id.
+std::string get_snapshot_volume_id(const ExportedVolume& exported) {
+  return exported.id.substr(0, exported.id.rfind('_'));
+}
+
 Status attach_snapshot(const CliSession& session) {
   if (!session.arguments.has("--read-only") || session.arguments.has("--migrate")) {
     return absl::InvalidArgumentError(
@@ -145,27 +150,53 @@ Status attach_snapshot(const CliSession& session) {
   return print_export(session, exported, identity, attachment);
 }
 
-// Only the agent knows of the attachment, which may have outlived its snapshot.
+// The exports of the snapshots that `name` denotes, also if their volume has been deleted.
+Result<std::vector<ExportedVolume>> list_snapshot_exports(const CliSession& session,
+                                                          AgentClient& agent,
+                                                          const std::string& name) {
+  BULKHEAD_ASSIGN_OR_RETURN(exports, agent.list_attachments());
+  const std::string suffix = name.substr(name.find('@'));
+  std::erase_if(exports, [&](const ExportedVolume& exported) {
+    const bool is_named =
+        name == exported.name || name == exported.zone + "/" + exported.name ||
+        (name == get_snapshot_volume_id(exported) + suffix && exported.name.ends_with(suffix));
+    return !is_named || (!session.get_zone().empty() && session.get_zone() != exported.zone);
+  });
+  return exports;
+}
+
+// Only the agent knows of the attachment, which may have outlived its snapshot and its volume.
 Status detach_snapshot(const CliSession& session) {
   if (session.arguments.has("--host")) {
     return absl::InvalidArgumentError(
         "--host does not apply to a snapshot\nRun the command on that host.");
   }
-  BULKHEAD_ASSIGN_OR_RETURN(snapshot,
-                            resolve_snapshot(session, session.arguments.get_text("NAME")));
+  const std::string name = session.arguments.get_text("NAME");
+  const Result<SnapshotReference> snapshot = resolve_snapshot(session, name);
+  if (!snapshot.ok() && !absl::IsNotFound(snapshot.status())) return snapshot.status();
   BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
-  BULKHEAD_ASSIGN_OR_RETURN(exports, agent->list_attachments());
+  const std::string export_name =
+      snapshot.ok() ? format_field(snapshot->volume, "id") + "@" + snapshot->name : name;
+  BULKHEAD_ASSIGN_OR_RETURN(exports, list_snapshot_exports(session, *agent, export_name));
+  if (!snapshot.ok() && exports.empty()) return snapshot.status();
+  const std::string volume_id = snapshot.ok() ? format_field(snapshot->volume, "id")
+                                              : get_snapshot_volume_id(exports.front());
   for (const ExportedVolume& exported : exports) {
-    if (!exported.id.starts_with(format_field(snapshot.volume, "id")) ||
-        !exported.name.ends_with("@" + snapshot.name))
-      continue;
+    if (get_snapshot_volume_id(exported) == volume_id) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "{:?} names snapshots of both {} and {}\nName the volume by its id.", name,
+                      volume_id, get_snapshot_volume_id(exported));
+  }
+  for (const ExportedVolume& exported : exports) {
     if (!session.arguments.has("--force"))
       BULKHEAD_RETURN_IF_ERROR(agent->settle_attachment(exported));
     BULKHEAD_RETURN_IF_ERROR(agent->remove_attachment(exported));
   }
+  const std::string snapshot_name = name.substr(name.find('@') + 1);
   return print_result(
-      session.arguments, {{"volume_id", snapshot.volume.at("id")}, {"name", snapshot.name}},
-      fmt::format("Detached {}@{}.", get_qualified_name(snapshot.volume), snapshot.name));
+      session.arguments, {{"volume_id", volume_id}, {"name", snapshot_name}},
+      fmt::format("Detached {}@{}.",
+                  snapshot.ok() ? get_qualified_name(snapshot->volume) : volume_id, snapshot_name));
 }
 
 }  // namespace
@@ -201,7 +232,14 @@ Status hand_back_volume(const CliSession& session) {
   // An agent that has missed the handover would fail the next write.
   BULKHEAD_ASSIGN_OR_RETURN(exported, find_export(*agent, result));
   if (exported) {
-    BULKHEAD_RETURN_IF_ERROR(attach_to_agent(session, *agent, identity, result).status());
+    // The API cannot recognize a holder that attached without an id or has been renamed.
+    const Result<json> attachment = call_for_agent(session, result, "/attach", identity);
+    if (absl::IsFailedPrecondition(attachment.status())) {
+      BULKHEAD_RETURN_IF_ERROR(agent->refresh_attachment(*exported));
+    } else {
+      BULKHEAD_RETURN_IF_ERROR(attachment.status());
+      BULKHEAD_RETURN_IF_ERROR(agent->add_attachment(attachment->dump()).status());
+    }
   }
   return print_result(
       session.arguments, result,

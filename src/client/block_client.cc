@@ -6,8 +6,10 @@
 
 #include "client/block_ranges.h"
 #include "client/client_context.h"
+#include "client/config_check.h"
 #include "client/request_completion.h"
 #include "client/segmented_volume.h"
+#include "client/snapshot_channel.h"
 #include "client/snapshot_volume.h"
 #include "client/volume_session.h"
 
@@ -36,7 +38,10 @@ class SplittingVolume final : public ResumableVolume {
   SplittingVolume(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers,
                   SegmentGroup* group)
       : session_(context, std::move(attachment), std::move(handlers), group),
-        deferred_(context.runtime) {}
+        config_check_(context.runtime),
+        deferred_(context.runtime) {
+    config_check_.add_session(session_);
+  }
 
   void read(ByteRange range, ReadCallback on_done) override {
     if (Status status = check_range(range); !status.ok() || range.length == 0) {
@@ -100,6 +105,7 @@ class SplittingVolume final : public ResumableVolume {
     session_.withdraw_held_writes();
     IoQueue& queue = session_.get_queue();
     queue.has_write() ? queue.push_barrier(std::move(report)) : deferred_.add(std::move(report));
+    if (queue.has_barrier()) session_.advance();
   }
 
   void collect_payloads(PayloadWriter& payloads) const override {
@@ -115,6 +121,10 @@ class SplittingVolume final : public ResumableVolume {
 
   void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) override {
     session_.resume(saved, payloads);
+  }
+
+  void refresh_config(WriteCallback on_done) override {
+    config_check_.start_check(std::move(on_done));
   }
 
   void restore_idle_session() override { session_.restore_if_idle(); }
@@ -192,6 +202,7 @@ class SplittingVolume final : public ResumableVolume {
   }
 
   VolumeSession session_;
+  ConfigCheck config_check_;
   DeferredCompletions deferred_;
 };
 
@@ -215,6 +226,9 @@ void BlockClient::add_controllers(const std::string& zone,
                                   const std::vector<std::string>& addresses) {
   for (const auto& [key, session] : context_->sessions) {
     if (key.first == zone) session->add_controllers(addresses);
+  }
+  for (SnapshotChannel* channel : context_->snapshot_channels) {
+    if (channel->get_zone() == zone) channel->add_controllers(addresses);
   }
 }
 

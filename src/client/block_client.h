@@ -87,6 +87,10 @@ class AttachedVolume {
   [[nodiscard]] virtual bool is_read_only() const { return false; }
 };
 
+// Whether a write has failed only because another caller's settle_requests() has withdrawn it while
+// it waited for a live migration's handover. No part of it was sent, so it may be submitted again.
+bool is_repeatable_write_error(const Status& status);
+
 // A volume that another process can continue as the same writer, also while writes wait.
 class ResumableVolume : public AttachedVolume {
  public:
@@ -101,8 +105,12 @@ class ResumableVolume : public AttachedVolume {
   // Completes after the unfinished writes that overlap `range`, with their first error. Fails with
   // ABORTED if there is none, because only an acknowledgement shows that a write is saved.
   virtual void wait_for_writes(ByteRange range, WriteCallback on_done) = 0;
+  // Completes once get_size() and `on_config_changed` reflect every resize and every change of the
+  // attachment that had succeeded before this call. Fails only if the attachment has ended.
+  virtual void refresh_config(WriteCallback on_done) = 0;
   // An idle volume that has lost its session does not hear of a detach. Call this every few seconds
-  // to restore the session. It sends nothing otherwise.
+  // to restore the session. Otherwise it sends at most a ping, or a snapshot's query to the
+  // controller.
   virtual void restore_idle_session() = 0;
   // `config` is the reply to a repeated attach call. After a live migration's hand-back, call this
   // before the next write: a volume that has missed the handover would fail that write. So would

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <string>
@@ -13,6 +14,7 @@
 
 namespace bulkhead {
 
+class SnapshotChannel;
 class VolumeSession;
 
 // What the volumes of one BlockClient share.
@@ -34,6 +36,7 @@ struct ClientContext {
   std::map<std::pair<std::string, VolumeId>, VolumeSession*> sessions;
   std::map<std::tuple<std::string, std::string, LinkPurpose>, std::weak_ptr<NodeLink>> links;
   std::map<std::pair<std::string, std::vector<std::string>>, VolumeLocator> locators;
+  std::list<SnapshotChannel*> snapshot_channels;
   ConnectionPool snapshot_connections{runtime, network};
 };
 

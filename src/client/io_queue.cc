@@ -1,12 +1,24 @@
 #include "client/io_queue.h"
 
+#include <absl/strings/cord.h>
+
 #include <algorithm>
 #include <cstring>
 
+#include "client/block_client.h"
 #include "common/check.h"
 #include "protocol/error.h"
 
 namespace bulkhead {
+namespace {
+
+constexpr const char* kRepeatablePayloadName = "bulkhead/repeatable-write";
+
+}  // namespace
+
+bool is_repeatable_write_error(const Status& status) {
+  return status.GetPayload(kRepeatablePayloadName).has_value();
+}
 
 std::uint64_t IoQueue::Operation::get_payload_size() const {
   return kind == pb::IoRequest::READ || kind == pb::IoRequest::WRITE ? range.length : 0;
@@ -47,6 +59,12 @@ void IoQueue::push_snapshot_marker(Completion completion) {
   push_query(pb::IoRequest::SNAPSHOT_MARKER, {}, std::move(completion));
 }
 
+void IoQueue::push_claim(Completion completion) {
+  const auto claim = push_query(pb::IoRequest::BLOCK_STATUS, {}, std::move(completion));
+  claim->range = {0, kBlockSize};  // Only now, so that it waits for no write to this block.
+  claim->is_claim = true;
+}
+
 void IoQueue::push_write_zeros(ByteRange range, Completion completion) {
   add_write(pb::IoRequest::WRITE_ZEROS, range)->completions.push_back(std::move(completion));
 }
@@ -80,7 +98,8 @@ IoQueue::Handle IoQueue::add_operation(pb::IoRequest::Kind kind, ByteRange range
   return operation;
 }
 
-void IoQueue::push_query(pb::IoRequest::Kind kind, ByteRange range, Completion completion) {
+IoQueue::Handle IoQueue::push_query(pb::IoRequest::Kind kind, ByteRange range,
+                                    Completion completion) {
   const bool is_overlapping = overlaps_write(range);
   const auto query = add_operation(kind, range, is_overlapping ? kOverlappingReads : kReads);
   query->completions.push_back(std::move(completion));
@@ -88,6 +107,7 @@ void IoQueue::push_query(pb::IoRequest::Kind kind, ByteRange range, Completion c
     OperationList& waiting = std::prev(barriers_.end(), 2)->reads;
     waiting.splice(waiting.end(), windows_[kOverlappingReads].ready, query);
   }
+  return query;
 }
 
 bool IoQueue::overlaps_write(ByteRange range) const {
@@ -194,7 +214,10 @@ IoQueue::IntervalMap::iterator IoQueue::find_first_interval_after(std::uint64_t 
 }
 
 std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id, bool may_write) {
-  for (Window& window : std::span(windows_).subspan(may_write ? kWrites : kReads)) {
+  for (std::size_t turn = 0; turn < kWindowCount; ++turn) {
+    const std::size_t index = (next_window_index_ + turn) % kWindowCount;
+    if (index == kWrites && !may_write) continue;
+    Window& window = windows_[index];
     if (window.ready.empty() || window.request_count == window.max_request_count) continue;
     const auto operation = window.ready.begin();
     if (window.payload_size + operation->get_payload_size() > window.max_payload_size) continue;
@@ -203,6 +226,7 @@ std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id, bo
       merge_dependents(operation,
                        std::min(kMaxIoSize, window.max_payload_size - window.payload_size));
     }
+    next_window_index_ = index + 1;
     ++window.request_count;
     window.payload_size += operation->get_payload_size();
     operation->request_id = request_id;
@@ -214,7 +238,7 @@ std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id, bo
     }
     const bool was_sent = std::exchange(operation->is_content_sent, true);
     if (!was_sent && operation->window_index == kWrites) ++sent_write_count_;
-    return Request{operation->kind, operation->range, operation->data};
+    return Request{operation->kind, operation->range, operation->data, operation->is_claim};
   }
   return std::nullopt;
 }
@@ -299,9 +323,9 @@ void IoQueue::withdraw_writes() {
   for (Barrier& barrier : barriers_) barrier.write_count = 0;
 }
 
-void IoQueue::fail_withdrawn_writes() {
-  const Status status =
-      absl::AbortedError("a live migration has given the write access to another host");
+void IoQueue::fail_withdrawn_writes(bool is_repeatable) {
+  Status status = absl::AbortedError("another host of a live migration has the write access");
+  if (is_repeatable) status.SetPayload(kRepeatablePayloadName, absl::Cord());
   for (Operation& write : std::exchange(withdrawn_writes_, {})) {
     --operation_count_;
     for (Completion& completion : write.completions) {

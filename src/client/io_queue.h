@@ -42,6 +42,8 @@ class IoQueue {
   void push_write_zeros(ByteRange range, Completion completion);
   // It changes no block, so it is ordered and counted like a read.
   void push_snapshot_marker(Completion completion);
+  // Likewise. It makes the client the pair's writer, as a write would.
+  void push_claim(Completion completion);
   // `data` is either whole blocks or a part of one block.
   void push_write(std::uint64_t offset, Buffer data, Completion completion);
 
@@ -49,7 +51,8 @@ class IoQueue {
   // overlaps an unfinished write is not sent. Requires has_write().
   void push_barrier(Callback on_passed);
 
-  // Returns the next request that fits its window, which is then in flight as `request_id`.
+  // Returns the next request that fits its window, which is then in flight as `request_id`. The
+  // windows take turns, so that under an I/O limit no kind of request starves another.
   std::optional<Request> start_next(std::uint64_t request_id, bool may_write = true);
   // Ignores a `request_id` that is not in flight. Returns false, and leaves the request in flight,
   // if the reply does not match it.
@@ -60,7 +63,7 @@ class IoQueue {
   void fail_all(const Status& status);
   // Removes the unfinished writes, none of which may be in flight. It runs no completion.
   void withdraw_writes();
-  void fail_withdrawn_writes();
+  void fail_withdrawn_writes(bool is_repeatable = false);
 
   // Pass the unfinished writes, without their completions, to an empty queue in another process.
   void save_writes(pb::SavedSession& saved, PayloadWriter& payloads);
@@ -105,6 +108,7 @@ class IoQueue {
     // A write's content is `data` overlaid with `patches`. Empty `data` has yet to be read.
     Buffer data;
     std::vector<Patch> patches;
+    bool is_claim = false;
     bool has_base_data = false;  // `data` was read in the current session.
     // Once the content has been sent it must not change, because it may have been applied.
     bool is_content_sent = false;
@@ -146,7 +150,7 @@ class IoQueue {
   using IntervalMap = absl::btree_map<std::uint64_t, Interval>;
 
   Handle add_operation(pb::IoRequest::Kind kind, ByteRange range, WindowIndex window_index);
-  void push_query(pb::IoRequest::Kind kind, ByteRange range, Completion completion);
+  Handle push_query(pb::IoRequest::Kind kind, ByteRange range, Completion completion);
   Handle add_write(pb::IoRequest::Kind kind, ByteRange range);
   void merge_dependents(Handle write, std::uint64_t max_length);
   std::optional<Handle> find_unsent_write(ByteRange range);
@@ -157,6 +161,7 @@ class IoQueue {
 
   // The sums are the limits of a session in data.proto.
   std::array<Window, kWindowCount> windows_{{{512, 8 * kMiB}, {384, 16 * kMiB}, {128, 8 * kMiB}}};
+  std::size_t next_window_index_ = kWrites;
   OperationList blocked_;
   OperationList withdrawn_writes_;
   OperationList in_flight_;  // In the order of sending.

@@ -22,6 +22,7 @@ class MemberRoute {
   // While true, the link stays connected and checks that the node is alive.
   void set_waiting(bool is_waiting);
 
+  void check_liveness() { link_->check_liveness(); }
   [[nodiscard]] bool can_send() const { return link_->is_ready() && !retry_timer_.is_pending(); }
   void send_open(pb::Open open);
   void send_watch(pb::Watch watch);

@@ -92,6 +92,12 @@ void NodeLink::check_delivery(Duration timeout) {
   if (!delivery_timer_.is_pending()) start_delivery_timer();
 }
 
+void NodeLink::check_liveness() {
+  if (!is_ready_ || silence_timer_.is_pending()) return;
+  send_ping();
+  start_silence_timer(kSilenceInterval);
+}
+
 void NodeLink::start_delivery_timer() {
   const auto first =
       std::ranges::find_if(ping_deadlines_, [](Time time) { return time != Time::max(); });

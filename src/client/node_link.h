@@ -43,6 +43,9 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   // Resets the connection, unless all that either side has sent so far arrives within `timeout`.
   void check_delivery(Duration timeout);
 
+  // Checks once that the node is alive, as a waiter would.
+  void check_liveness();
+
   // Whether the node has answered on the current connection. Sessions and watches end when this
   // becomes false. Until then only a ping is sent, so a retry costs the same for any volume count.
   [[nodiscard]] bool is_ready() const { return is_ready_; }

@@ -8,6 +8,7 @@ namespace bulkhead {
 
 void SegmentGroup::add_session(VolumeSession& session) {
   sessions_.push_back(&session);
+  config_check_.add_session(session);
   if (!end_status_.ok()) session.end_attachment(end_status_);
 }
 
@@ -25,6 +26,9 @@ void SegmentGroup::end_sessions(const Status& status) {
 void SegmentGroup::raise_snapshot_id(std::uint64_t snapshot_id) {
   if (snapshot_id <= snapshot_id_) return;
   snapshot_id_ = snapshot_id;
+  // A marker is a write, so a client that has only read leaves the cuts to the servers.
+  const auto claimed_count = std::ranges::count_if(sessions_, &VolumeSession::is_claimed);
+  if (claimed_count > 0 && claimed_count < std::ssize(sessions_)) claim_.start();
   for (VolumeSession* session : sessions_) {
     session->push_snapshot_marker();
     session->advance();

@@ -4,6 +4,8 @@
 #include <functional>
 #include <vector>
 
+#include "client/config_check.h"
+#include "client/segment_claim.h"
 #include "common/status.h"
 #include "common/token_bucket.h"
 #include "io/runtime.h"
@@ -25,6 +27,8 @@ class SegmentGroup {
   void add_end_handler(std::function<void(const Status&)> handler);
   void end_sessions(const Status& status);
   void grant_write_access(std::uint64_t attachment_number);
+  SegmentClaim& get_claim() { return claim_; }
+  ConfigCheck& get_config_check() { return config_check_; }
 
   // From now on, no write reaches a segment that has not cut this snapshot.
   void raise_snapshot_id(std::uint64_t snapshot_id);
@@ -45,6 +49,8 @@ class SegmentGroup {
   std::vector<VolumeSession*> sessions_;
   std::vector<std::function<void(const Status&)>> end_handlers_;
   Status end_status_;
+  SegmentClaim claim_{runtime_, sessions_};
+  ConfigCheck config_check_{runtime_};
   std::uint64_t snapshot_id_ = 0;
   // Any attachment number can be added without an overflow to 0.
   const std::uint64_t client_id_ = runtime_.get_random() / 2 + 1;

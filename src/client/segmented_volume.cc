@@ -197,6 +197,11 @@ void SegmentedVolume::settle_requests(Callback on_settled) {
   }
 }
 
+void SegmentedVolume::refresh_config(WriteCallback on_done) {
+  if (is_read_only()) return segments_.front()->refresh_config(std::move(on_done));
+  group_.get_config_check().start_check(std::move(on_done));
+}
+
 void SegmentedVolume::suspend(PayloadWriter& payloads,
                               absl::AnyInvocable<void(pb::SavedVolume)> on_saved) {
   const auto saved = std::make_shared<pb::SavedVolume>();

@@ -1,32 +1,41 @@
 #include "client/snapshot_channel.h"
 
+#include <bit>
+
+#include "client/client_log.h"
+#include "client/controller_addresses.h"
+#include "common/volume_id.h"
 #include "protocol/error.h"
 
 namespace bulkhead {
 namespace {
 
 constexpr std::size_t kMaxSentSnapshotRequestCount = 32;
-// Both double with each failure in a row.
+// Both double with each failure of a member in a row.
 constexpr Duration kSnapshotReplyTimeout = std::chrono::seconds(1);
 constexpr Duration kSnapshotRetryDelay = std::chrono::milliseconds(50);
 constexpr int kMaxDoublingCount = 5;
-constexpr int kMaxBaseFailureCount = 4;  // Each member is asked twice.
-constexpr Duration kSnapshotLocateTimeout = std::chrono::seconds(5);
+constexpr int kMaxBaseFailureCount = 8;  // Each member is asked four times.
+constexpr std::uint64_t kIdleCheckPeriod = 8;
+// A wait is logged after this many failures in a row, and again whenever they have doubled.
+constexpr int kFirstLoggedFailureCount = 4;
+
+Duration double_interval(Duration interval, int failure_count) {
+  return interval * (1 << std::min(failure_count, kMaxDoublingCount));
+}
 
 }  // namespace
 
 SnapshotChannel::SnapshotChannel(ClientContext& context, VolumeAttachment attachment,
                                  VolumeHandlers handlers)
-    : pool_(context.snapshot_connections),
+    : context_(context),
+      registration_(context.snapshot_channels.insert(context.snapshot_channels.end(), this)),
       attachment_(std::move(attachment)),
       handlers_(std::move(handlers)),
-      controller_(context.runtime, context.network,
-                  {.addresses = attachment_.controllers,
-                   .role = Role::kController,
-                   .zone = attachment_.zone}),
-      uses_mirror_(context.runtime.get_random() % 2 == 0),
-      send_timer_(context.runtime),
-      reply_timer_(context.runtime) {}
+      primary_(context.runtime, /*is_mirror=*/false),
+      mirror_(context.runtime, /*is_mirror=*/true),
+      preferred_route_(context.runtime.get_random() % 2 == 0 ? &mirror_ : &primary_),
+      end_timer_(context.runtime) {}
 
 void SnapshotChannel::submit_request(pb::SnapshotRequest::Kind kind, ByteRange range,
                                      Completion completion, std::uint64_t base_snapshot_id) {
@@ -41,118 +50,166 @@ void SnapshotChannel::submit_request(pb::SnapshotRequest::Kind kind, ByteRange r
   body.set_base_snapshot_id(base_snapshot_id);
   body.set_offset(range.offset);
   body.set_length(range.length);
-  if (!send_timer_.is_pending()) send_timer_.start(Duration::zero(), [this] { send_requests(); });
+  if (!end_status_.ok())
+    return end_timer_.start(Duration::zero(), [this] { fail_requests(end_status_); });
+  preferred_route_->unsent_ids.insert(last_request_id_);
+  schedule_sending(*preferred_route_);
 }
 
 void SnapshotChannel::fail_requests(const Status& status) {
   end_status_.Update(status);
-  connection_.reset();
-  reply_timer_.stop();
+  query_.reset();
+  for (Route* route : {&primary_, &mirror_}) {
+    route->connection.reset();
+    route->send_timer.stop();
+    route->reply_timer.stop();
+  }
   for (auto& [id, request] : std::exchange(requests_, {})) request.completion(end_status_, {}, {});
 }
 
-void SnapshotChannel::fail_base_requests(const Status& status) {
-  std::vector<Completion> completions;
-  for (auto& [id, request] : std::exchange(requests_, {})) {
-    if (request.message.snapshot().base_snapshot_id() != 0) {
-      completions.push_back(std::move(request.completion));
-    } else {
-      requests_.emplace(id, std::move(request));
-    }
-  }
-  switch_member();
-  failure_count_ = 0;
-  for (Completion& completion : completions) completion(status, {}, {});
+const pb::Member& SnapshotChannel::get_member(const Route& route) const {
+  return route.is_mirror ? attachment_.config.mirror() : attachment_.config.primary();
 }
 
-const pb::Member& SnapshotChannel::get_member() const {
-  return uses_mirror_ ? attachment_.config.mirror() : attachment_.config.primary();
+bool SnapshotChannel::is_damaged(const Request& request, const Route& route) const {
+  return request.damaged_node_ids.contains(NodeId(get_member(route).node_id()));
 }
 
-void SnapshotChannel::send_requests() {
-  if (!end_status_.ok()) return fail_requests(end_status_);
-  if (requests_.empty()) {
-    if (connection_ != nullptr)
-      pool_.return_connection(attachment_.zone, connected_address_, std::move(connection_));
-    return;
-  }
-  if (connection_ == nullptr) {
-    connected_address_ = get_member().address();
-    connection_ = pool_.take_connection(attachment_.zone, connected_address_);
-    connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
-                               .on_closed = [this](const Status&) { switch_member(); }});
-  }
-  for (auto entry = requests_.upper_bound(last_sent_id_);
-       entry != requests_.end() && sent_count_ < kMaxSentSnapshotRequestCount; ++entry) {
-    connection_->send(entry->second.message);
-    last_sent_id_ = entry->first;
-    ++sent_count_;
-  }
-  if (reply_timer_.is_pending()) return;
-  reply_timer_.start(kSnapshotReplyTimeout * (1 << failure_count_), [this] { switch_member(); });
+// A timer that is pending may be the backoff after a failure.
+void SnapshotChannel::schedule_sending(Route& route) {
+  if (route.send_timer.is_pending()) return;
+  route.send_timer.start(Duration::zero(), [this, &route] { send_requests(route); });
 }
 
-void SnapshotChannel::handle_frame(const Frame& frame) {
+void SnapshotChannel::send_requests(Route& route) {
+  ConnectionPool& pool = context_.snapshot_connections;
+  if (route.unsent_ids.empty() && route.sent_ids.empty()) {
+    if (route.connection == nullptr) return;
+    return pool.return_connection(attachment_.zone, route.connected_member.address(),
+                                  std::move(route.connection));
+  }
+  if (route.connection == nullptr) {
+    route.connected_member = get_member(route);
+    route.connection = pool.take_connection(attachment_.zone, route.connected_member.address());
+    route.connection->set_handlers(
+        {.on_frame = [this, &route](const Frame& frame) { handle_frame(route, frame); },
+         .on_closed = [this, &route](const Status& cause) { handle_failure(route, cause); }});
+  }
+  while (!route.unsent_ids.empty() && route.sent_ids.size() < kMaxSentSnapshotRequestCount) {
+    const auto sent = route.sent_ids.insert(route.unsent_ids.extract(route.unsent_ids.begin()));
+    route.connection->send(requests_.at(*sent.position).message);
+  }
+  if (route.reply_timer.is_pending()) return;
+  route.reply_timer.start(
+      double_interval(kSnapshotReplyTimeout, route.failure_count),
+      [this, &route] { handle_failure(route, absl::DeadlineExceededError("no reply")); });
+}
+
+void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {
   pb::ServerMessage message;
-  if (!frame.parse_into(message)) return switch_member();
-  const auto entry = requests_.find(message.request_id());
-  if (entry == requests_.end() || !message.has_io()) return;
-  Request& request = entry->second;
+  if (!frame.parse_into(message))
+    return handle_failure(route, absl::InternalError("malformed message"));
+  const std::uint64_t id = message.request_id();
+  if (!route.sent_ids.contains(id) || !message.has_io()) return;
+  const pb::IoReply& reply = message.io();
+  Request& request = requests_.at(id);
   const pb::SnapshotRequest& body = request.message.snapshot();
-  const Status status = to_status(message.io().error());
+  const Status status = to_status(reply.error());
   if (absl::IsPermissionDenied(status) || absl::IsInvalidArgument(status))
     return end_attachment(status);
-  bool is_complete = status.ok() && (body.kind() == pb::SnapshotRequest::READ
-                                         ? frame.payload.size() == body.length()
-                                         : message.io().described_length() > 0);
-  if (absl::IsDataLoss(status)) {
-    request.damaged_node_ids.emplace(get_member().node_id());
-    is_complete =
-        request.damaged_node_ids.contains(NodeId(attachment_.config.primary().node_id())) &&
-        request.damaged_node_ids.contains(NodeId(attachment_.config.mirror().node_id()));
-  }
+  add_controllers({reply.controllers().begin(), reply.controllers().end()});
+
+  const bool is_valid = body.kind() == pb::SnapshotRequest::READ
+                            ? frame.payload.size() == body.length()
+                            : reply.described_length() > 0;
+  if (status.ok() && !is_valid)
+    return handle_failure(route, absl::InternalError("a reply does not match its request"));
   // A member cannot tell a deleted base from one that it has yet to fetch.
-  if (absl::IsUnavailable(status) && body.base_snapshot_id() != 0 &&
-      failure_count_ >= kMaxBaseFailureCount) {
-    return fail_base_requests(status);
+  const bool is_base_missing = absl::IsUnavailable(status) && body.base_snapshot_id() != 0 &&
+                               failure_count_ >= kMaxBaseFailureCount;
+  if (!status.ok() && !absl::IsDataLoss(status) && !is_base_missing)
+    return handle_failure(route, status);
+
+  route.sent_ids.erase(id);
+  route.failure_count = 0;
+  route.reply_timer.stop();
+  schedule_sending(route);
+  if (absl::IsDataLoss(status)) {
+    request.damaged_node_ids.emplace(route.connected_member.node_id());
+    for (Route* other : {&primary_, &mirror_}) {
+      if (is_damaged(request, *other)) continue;
+      other->unsent_ids.insert(id);
+      return schedule_sending(*other);
+    }
   }
-  if (!is_complete) return switch_member();
-  failure_count_ = 0;
-  --sent_count_;
-  reply_timer_.stop();
-  requests_.extract(entry).mapped().completion(status, message.io(), frame.payload);
-  if (!requests_.empty()) return send_requests();
-  send_timer_.start(Duration::zero(), [this] { send_requests(); });
+  if (!is_base_missing) failure_count_ = 0;
+  if (Route& other = get_other_route(route); other.unsent_ids.empty() && other.sent_ids.empty())
+    other.failure_count = 0;
+  requests_.extract(id).mapped().completion(status, reply, frame.payload);
 }
 
-void SnapshotChannel::switch_member() {
-  connection_.reset();
-  reply_timer_.stop();
-  last_sent_id_ = 0;
-  sent_count_ = 0;
-  uses_mirror_ = !uses_mirror_;
-  if (requests_.empty()) return;
-  send_timer_.start(kSnapshotRetryDelay * (1 << failure_count_), [this] { send_requests(); });
+// Passes the requests to the other member, except those for which that member has a bad block.
+void SnapshotChannel::handle_failure(Route& route, const Status& cause) {
+  route.connection.reset();
+  route.reply_timer.stop();
+  route.unsent_ids.merge(route.sent_ids);
+  if (route.unsent_ids.empty()) return;
+  Route& other = get_other_route(route);
+  preferred_route_ = &other;
+  for (const std::uint64_t id : std::exchange(route.unsent_ids, {}))
+    (is_damaged(requests_.at(id), other) ? route : other).unsent_ids.insert(id);
+  schedule_sending(other);
+  route.send_timer.start(double_interval(kSnapshotRetryDelay, route.failure_count++),
+                         [this, &route] { send_requests(route); });
   // Neither member has served it, so the volume may have moved.
-  if (failure_count_ > 0 && controller_.get_pending_count() == 0) locate_members();
-  failure_count_ = std::min(failure_count_ + 1, kMaxDoublingCount);
+  if (++failure_count_ > 1 || !route.unsent_ids.empty()) locate_members();
+  if (failure_count_ >= kFirstLoggedFailureCount &&
+      std::has_single_bit(static_cast<unsigned>(failure_count_))) {
+    get_client_logger().warn(
+        "snapshot {} of volume {}: a request has waited through {} attempts on {} and {}; {} at "
+        "{}: {}",
+        attachment_.snapshot_id,
+        format_volume_id(attachment_.zone, VolumeId(attachment_.config.volume_id())),
+        failure_count_, get_member(primary_).server_name(), get_member(mirror_).server_name(),
+        route.connected_member.server_name(), route.connected_member.address(), get_message(cause));
+  }
+}
+
+void SnapshotChannel::check_existence() {
+  const bool is_idle =
+      std::exchange(last_checked_request_id_, last_request_id_) == last_request_id_;
+  if (!is_idle || ++check_count_ % kIdleCheckPeriod == 0) locate_members();
+}
+
+void SnapshotChannel::add_controllers(std::vector<std::string> addresses) {
+  if (!merge_controller_addresses(attachment_.controllers, std::move(addresses))) return;
+  if (std::exchange(query_, nullptr) != nullptr) locate_members();
+  if (handlers_.on_controllers_changed) handlers_.on_controllers_changed(attachment_.controllers);
 }
 
 void SnapshotChannel::locate_members() {
-  pb::ControllerRequest request;
-  request.mutable_volume()->set_volume_id(attachment_.config.volume_id());
-  request.mutable_locate_volume()->set_snapshot_id(attachment_.snapshot_id);
-  request.mutable_locate_volume()->set_attachment_secret(attachment_.config.attachment_secret());
-  controller_.call(std::move(request), kSnapshotLocateTimeout,
-                   [this](const Result<pb::ControllerReply>& reply) {
-                     if (absl::IsPermissionDenied(reply.status()))
-                       return end_attachment(reply.status());
-                     if (!reply.ok()) return;
-                     *attachment_.config.mutable_primary() = reply->volume().config().primary();
-                     *attachment_.config.mutable_mirror() = reply->volume().config().mirror();
-                     if (handlers_.on_config_changed)
-                       handlers_.on_config_changed(attachment_.config);
-                   });
+  if (query_ != nullptr || attachment_.controllers.empty() || !end_status_.ok()) return;
+  query_ = std::make_shared<VolumeLocator::Query>();
+  query_->volume_id = VolumeId(attachment_.config.volume_id());
+  query_->credentials.set_snapshot_id(attachment_.snapshot_id);
+  query_->credentials.set_attachment_secret(attachment_.config.attachment_secret());
+  query_->known_version = attachment_.config.version();
+  query_->on_done = [this](const Result<pb::VolumeConfig>& config) {
+    query_.reset();
+    if (absl::IsPermissionDenied(config.status())) return end_attachment(config.status());
+    if (config.ok()) apply_members(*config);
+  };
+  context_.get_locator(attachment_.zone, attachment_.controllers)
+      .locate(query_, /*is_urgent=*/failure_count_ > 0);
+}
+
+void SnapshotChannel::apply_members(const pb::VolumeConfig& config) {
+  const std::string previous = attachment_.config.SerializeAsString();
+  attachment_.config.set_version(config.version());
+  *attachment_.config.mutable_primary() = config.primary();
+  *attachment_.config.mutable_mirror() = config.mirror();
+  if (handlers_.on_config_changed && attachment_.config.SerializeAsString() != previous)
+    handlers_.on_config_changed(attachment_.config);
 }
 
 void SnapshotChannel::end_attachment(const Status& reason) {

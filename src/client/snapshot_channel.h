@@ -1,13 +1,12 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <set>
 
 #include "client/block_client.h"
 #include "client/client_context.h"
-#include "protocol/admin.pb.h"
 #include "protocol/data.pb.h"
-#include "protocol/rpc_client.h"
 
 namespace bulkhead {
 
@@ -18,6 +17,9 @@ class SnapshotChannel {
   using Completion = absl::AnyInvocable<void(const Status&, const pb::IoReply&, const Buffer&)>;
 
   SnapshotChannel(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers);
+  SnapshotChannel(const SnapshotChannel&) = delete;
+  SnapshotChannel& operator=(const SnapshotChannel&) = delete;
+  ~SnapshotChannel() { context_.snapshot_channels.erase(registration_); }
 
   // Fails only with DATA_LOSS from both members, or once the snapshot is gone. With a base, it also
   // fails with UNAVAILABLE if no member serves it.
@@ -27,6 +29,12 @@ class SnapshotChannel {
   void fail_requests(const Status& status);
   // Also runs `on_ended`. Only the first call has an effect.
   void end_attachment(const Status& reason);
+  // Asks the controller whether the snapshot still exists, and where it is. Two members that are
+  // cut off from the controller together cannot know. While no request is made, most calls do
+  // nothing.
+  void check_existence();
+  void add_controllers(std::vector<std::string> addresses);
+  [[nodiscard]] const std::string& get_zone() const { return attachment_.zone; }
 
  private:
   struct Request {
@@ -35,28 +43,47 @@ class SnapshotChannel {
     std::set<NodeId> damaged_node_ids;
   };
 
-  [[nodiscard]] const pb::Member& get_member() const;
-  void fail_base_requests(const Status& status);
-  void send_requests();
-  void handle_frame(const Frame& frame);
-  void switch_member();
-  void locate_members();
+  // The requests for one member. A request that only the other member can answer waits there, and
+  // so holds up no other.
+  struct Route {
+    Route(Runtime& runtime, bool is_mirror)
+        : is_mirror(is_mirror), send_timer(runtime), reply_timer(runtime) {}
 
-  ConnectionPool& pool_;
+    const bool is_mirror;
+    std::unique_ptr<Connection> connection;  // Null while no request waits.
+    pb::Member connected_member;
+    std::set<std::uint64_t> unsent_ids;
+    std::set<std::uint64_t> sent_ids;
+    int failure_count = 0;  // Since its last answer.
+    Timer send_timer;
+    Timer reply_timer;
+  };
+
+  [[nodiscard]] const pb::Member& get_member(const Route& route) const;
+  [[nodiscard]] bool is_damaged(const Request& request, const Route& route) const;
+  Route& get_other_route(const Route& route) { return route.is_mirror ? primary_ : mirror_; }
+  void schedule_sending(Route& route);
+  void send_requests(Route& route);
+  void handle_frame(Route& route, const Frame& frame);
+  void handle_failure(Route& route, const Status& cause);
+  void locate_members();
+  void apply_members(const pb::VolumeConfig& config);
+
+  ClientContext& context_;
+  std::list<SnapshotChannel*>::iterator registration_;
   VolumeAttachment attachment_;
   VolumeHandlers handlers_;
-  RpcClient<pb::ControllerRequest, pb::ControllerReply> controller_;
-  bool uses_mirror_;
-  std::unique_ptr<Connection> connection_;  // Null while no request waits.
-  std::string connected_address_;
+  Route primary_;
+  Route mirror_;
+  Route* preferred_route_;
   std::map<std::uint64_t, Request> requests_;
   std::uint64_t last_request_id_ = 0;
-  std::uint64_t last_sent_id_ = 0;  // On this connection, like `sent_count_`.
-  std::size_t sent_count_ = 0;
+  std::uint64_t last_checked_request_id_ = 0;
+  std::uint64_t check_count_ = 0;
   int failure_count_ = 0;  // Since the last completion.
+  std::shared_ptr<VolumeLocator::Query> query_;
   Status end_status_;
-  Timer send_timer_;
-  Timer reply_timer_;
+  Timer end_timer_;
 };
 
 }  // namespace bulkhead

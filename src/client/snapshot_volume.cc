@@ -32,10 +32,10 @@ class SnapshotVolume final : public ResumableVolume {
     if (Status status = check_request_range(range, size_); !status.ok() || range.length == 0) {
       return deferred_.add(status.ok() ? Result<Buffer>(Buffer()) : status, std::move(on_done));
     }
-    const Buffer data = Buffer::allocate(range.length);
+    const auto data = std::make_shared<Buffer>();
     const auto joiner = std::make_shared<PieceJoiner>(
         [data, on_done = std::move(on_done)](const Status& status) mutable {
-          on_done(status.ok() ? Result<Buffer>(data) : status);
+          on_done(status.ok() ? Result<Buffer>(*data) : status);
         });
     read_pieces({range, data, joiner}, expand_to_blocks(range), kMaxIoSize);
   }
@@ -76,10 +76,16 @@ class SnapshotVolume final : public ResumableVolume {
       on_saved({});
     });
   }
+  // The size never changes.
+  void refresh_config(WriteCallback on_done) override {
+    deferred_.add(Status(), std::move(on_done));
+  }
+
+  void restore_idle_session() override { channel_.check_existence(); }
+
   // A reader has no state, and no session.
   void resume(const pb::SavedVolume&, const PayloadReader&) override {}
   void collect_payloads(PayloadWriter&) const override {}
-  void restore_idle_session() override {}
   void refresh_attachment(const pb::VolumeConfig&) override {}
 
   [[nodiscard]] bool overlaps_pending_write(ByteRange) const override { return false; }
@@ -89,7 +95,7 @@ class SnapshotVolume final : public ResumableVolume {
  private:
   struct PendingRead {
     ByteRange range;
-    Buffer data;
+    std::shared_ptr<Buffer> data;  // Empty until a piece arrives, since the caller may have gone.
     std::shared_ptr<PieceJoiner> joiner;
   };
 
@@ -106,7 +112,8 @@ class SnapshotVolume final : public ResumableVolume {
               return read.joiner->complete_piece({});
             }
             if (const ByteRange used = intersect_ranges(read.range, piece); status.ok()) {
-              std::memcpy(read.data.data() + (used.offset - read.range.offset),
+              if (read.data->empty()) *read.data = Buffer::allocate(read.range.length);
+              std::memcpy(read.data->data() + (used.offset - read.range.offset),
                           data.data() + (used.offset - piece.offset), used.length);
             }
             read.joiner->complete_piece(status);

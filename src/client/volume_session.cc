@@ -6,8 +6,10 @@
 #include <limits>
 
 #include "client/client_log.h"
+#include "client/controller_addresses.h"
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
+#include "protocol/volume_operation.h"
 
 namespace bulkhead {
 namespace {
@@ -23,7 +25,6 @@ constexpr std::uint64_t kBackgroundLocateIntervals = 8;
 constexpr std::uint64_t kMaxLocateDoublings = 3;
 // A stall is logged after this many intervals, and again whenever its length has doubled.
 constexpr std::uint64_t kFirstLoggedInterval = 4;
-constexpr std::size_t kMaxControllerCount = 8;
 constexpr Duration kRefusedAccessInterval = std::chrono::seconds(30);
 
 }  // namespace
@@ -63,6 +64,7 @@ void VolumeSession::advance() {
     if (!end_timer_.is_pending()) end_timer_.start(Duration::zero(), [this] { report_end(); });
     return;
   }
+  if (!is_claimed_ && can_write() && queue_.has_write()) group_->get_claim().start();
   if (!attachment_.config.has_primary()) return locate_members();
   if (!can_write()) request_write_access();
   advance_primary();
@@ -77,34 +79,46 @@ void VolumeSession::advance() {
 
 // The report is a new Open. The reply to any request shows that the Open has arrived.
 void VolumeSession::report_settled(Callback on_done) {
-  // To the server, a marker is a write.
-  const std::uint64_t write_count = queue_.get_answered_write_count() + answered_marker_count_;
-  if (!end_status_.ok() || queue_.has_write() || settled_write_count_ == write_count) {
-    return on_done();
-  }
+  if (!end_status_.ok() || queue_.has_write() || is_settled()) return on_done();
   if (primary_ != nullptr) primary_->release();
   queue_.requeue_in_flight();
-  queue_.push_block_status({0, kBlockSize},
-                           [this, write_count, on_done = std::move(on_done)](
-                               const Status&, const pb::IoReply&, const Buffer&) mutable {
-                             settled_write_count_ = std::max(settled_write_count_, write_count);
-                             on_done();
-                           });
+  push_probe([this, write_count = count_answered_writes(),
+              on_done = std::move(on_done)](const Status&) mutable {
+    settled_write_count_ = std::max(settled_write_count_, write_count);
+    on_done();
+  });
   advance();
 }
 
-// The earlier addresses stay, because this host may not reach the ones that a server uses.
+void VolumeSession::push_probe(AttachedVolume::WriteCallback on_done) {
+  queue_.push_block_status(
+      {0, kBlockSize}, [on_done = std::move(on_done)](const Status& status, const pb::IoReply&,
+                                                      const Buffer&) mutable { on_done(status); });
+}
+
+std::shared_ptr<VolumeLocator::Query> VolumeSession::fetch_latest_config(
+    AttachedVolume::WriteCallback on_done) {
+  if (!end_status_.ok() || attachment_.controllers.empty()) return nullptr;
+  auto query = make_query();
+  query->credentials.set_requires_latest_config(true);
+  query->on_done = [this,
+                    on_done = std::move(on_done)](const Result<pb::VolumeConfig>& config) mutable {
+    if (end_status_.ok()) apply_location(config);
+    advance();
+    on_done(end_status_.ok() ? config.status() : end_status_);
+  };
+  context_.get_locator(attachment_.zone, attachment_.controllers).locate(query, /*is_urgent=*/true);
+  return query;
+}
+
+bool VolumeSession::has_pending_resize() const {
+  return attachment_.config.layout().pending_size_bytes() != 0 ||
+         find_operation(attachment_.config, pb::VolumeOperation::kResize) != nullptr;
+}
+
 void VolumeSession::add_controllers(std::vector<std::string> addresses) {
   std::vector<std::string>& known = attachment_.controllers;
-  const auto is_known = [&](const std::string& address) {
-    return std::ranges::count(known, address) > 0;
-  };
-  if (std::ranges::all_of(addresses, is_known)) return;
-  for (const std::string& address : known) {
-    if (addresses.size() >= kMaxControllerCount) break;
-    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
-  }
-  known = std::move(addresses);
+  if (!merge_controller_addresses(known, std::move(addresses))) return;
   query_.reset();
   locate_count_ = last_locate_interval_ = 0;
   if (end_status_.ok() && !attachment_.config.has_primary()) locate_members();
@@ -137,27 +151,30 @@ void VolumeSession::resume(const pb::SavedVolume& saved, const PayloadReader& pa
       std::max(attachment_.config.size_bytes(), get_end_of_writes(session)));
   writer_id_ = session.writer_id();
   writer_number_ = session.writer_number();
+  is_claimed_ |= writer_number_ != 0;
   acknowledged_sequence_ = Sequence(session.acknowledged_sequence());
   queue_.restore_writes(session, payloads);
   advance();
 }
 
-// The request also tells a new primary that no write is outstanding. On an unavailable volume it
-// would count as a stall.
+// The request also tells a new primary that no write is outstanding, and the session follows the
+// pair's moves. On an unavailable volume the request would count as a stall.
 void VolumeSession::restore_if_idle() {
-  if (!end_status_.ok() || !has_opened_ || !queue_.is_empty() || idle_query_ != nullptr ||
-      attachment_.controllers.empty() ||
-      (primary_ != nullptr && primary_->get_state() == State::kOpen)) {
+  is_restored_when_idle_ = true;
+  if (!end_status_.ok() || !queue_.is_empty() || idle_query_ != nullptr ||
+      attachment_.controllers.empty()) {
+    return;
+  }
+  if (primary_ != nullptr && primary_->get_state() == State::kOpen) {
+    // A session to a silent primary stays open, while the next primary holds other clients' reads.
+    if (!is_settled()) primary_->check_liveness();
     return;
   }
   idle_query_ = make_query();
   idle_query_->on_done = [this](const Result<pb::VolumeConfig>& config) {
     const bool is_available = std::exchange(idle_query_, nullptr)->is_volume_available;
     apply_location(config);
-    if (is_available && end_status_.ok() && queue_.is_empty()) {
-      queue_.push_block_status({0, kBlockSize},
-                               [](const Status&, const pb::IoReply&, const Buffer&) {});
-    }
+    if (is_available && end_status_.ok() && queue_.is_empty()) push_probe([](const Status&) {});
     advance();
   };
   context_.get_locator(attachment_.zone, attachment_.controllers)
@@ -195,7 +212,10 @@ void VolumeSession::handle_write_access(const Result<pb::VolumeConfig>& config) 
   access_query_.reset();
   apply_location(config);
   if (!config.ok() || config->attachment().is_read_only()) {
-    access_retry_timer_.start(config.ok() ? kRefusedAccessInterval : kProgressInterval,
+    // A refusal holds only for its attachment number, and a hand-back may have overtaken it.
+    const bool is_refused =
+        config.ok() && config->attachment_number() >= attachment_.config.attachment_number();
+    access_retry_timer_.start(is_refused ? kRefusedAccessInterval : kProgressInterval,
                               [this] { advance(); });
   } else if (group_ != nullptr) {
     group_->grant_write_access(config->attachment_number());
@@ -230,23 +250,33 @@ void VolumeSession::restart_as_new_writer() {
   is_primary_refusing_ = false;
   access_retry_timer_.stop();
   queue_.requeue_in_flight();
+  if (writer_number_ != 0 && !queue_.has_sent_write()) {
+    former_writer_.emplace().set_writer_id(writer_id_);
+    former_writer_->set_acknowledged_sequence(acknowledged_sequence_);
+  }
   if ((queue_.has_sent_write() || queue_.has_barrier()) &&
       !is_bug_injected("resend_after_handover"))
-    withdraw_writes();
+    withdraw_writes(/*is_repeatable=*/false);
+  if (group_ != nullptr) {
+    is_claimed_ = false;
+    group_->get_claim().cancel();
+  }
   writer_id_ = context_.runtime.get_random() | 1;
   writer_number_ = 0;
   acknowledged_sequence_ = Sequence();
 }
 
 void VolumeSession::withdraw_held_writes() {
-  if (!can_write() && is_migration_peer() && queue_.has_write() && !queue_.has_sent_write())
-    withdraw_writes();
+  if (can_write() || !is_migration_peer() || !queue_.has_write() || queue_.has_sent_write()) return;
+  // A former writer may have sent another piece of the same request.
+  withdraw_writes(/*is_repeatable=*/!writable_number_ &&
+                  !attachment_.config.attachment().peer().is_source());
 }
 
-void VolumeSession::withdraw_writes() {
+void VolumeSession::withdraw_writes(bool is_repeatable) {
   queue_.withdraw_writes();
-  withdrawal_timer_.start(Duration::zero(), [this] {
-    queue_.fail_withdrawn_writes();
+  withdrawal_timer_.start(Duration::zero(), [this, is_repeatable] {
+    queue_.fail_withdrawn_writes(is_repeatable);
     advance();
   });
 }
@@ -260,7 +290,18 @@ void VolumeSession::report_request_count(std::ptrdiff_t count) {
   context_.runtime.add_remote_requests(count - std::exchange(reported_request_count_, count));
 }
 
+// It takes a new Open, which replaces the session without a moment in which the peer could read.
+void VolumeSession::announce_abandoned_writes() {
+  if (has_announced_abandoned_writes_ == has_abandoned_writes() || primary_ == nullptr ||
+      (primary_->get_state() != State::kOpen && primary_->get_state() != State::kOpening)) {
+    return;
+  }
+  queue_.requeue_in_flight();
+  has_abandoned_writes() && primary_->can_send() ? primary_->mark_idle() : primary_->release();
+}
+
 void VolumeSession::advance_primary() {
+  announce_abandoned_writes();
   if (queue_.is_empty()) {
     if (primary_ != nullptr) primary_->set_waiting(false);
     return;
@@ -269,7 +310,7 @@ void VolumeSession::advance_primary() {
   primary_->set_waiting(true);
   if (primary_->get_state() == State::kOpen) {
     while (group_ == nullptr || group_->admit_request(*this)) {
-      auto request = queue_.start_next(context_.last_request_id + 1, can_write());
+      auto request = queue_.start_next(context_.last_request_id + 1, can_write() && is_claimed_);
       if (!request) break;
       if (group_ != nullptr) prepare_segment_request(*request);
       primary_->send_io(++context_.last_request_id, *std::move(request));
@@ -277,16 +318,18 @@ void VolumeSession::advance_primary() {
   } else if (is_primary_refusing_) {
     send_watch(*primary_, /*requests_takeover=*/false);
   } else if (primary_->get_state() != State::kOpening && primary_->can_send()) {
+    has_announced_abandoned_writes_ = has_abandoned_writes();
     primary_->send_open(make_open());
   }
 }
 
 void VolumeSession::prepare_segment_request(IoQueue::Request& request) {
-  if (request.kind != pb::IoRequest::SNAPSHOT_MARKER) {
+  const bool is_claim = request.kind == pb::IoRequest::BLOCK_STATUS && request.is_base_read;
+  if (request.kind != pb::IoRequest::SNAPSHOT_MARKER && !is_claim) {
     const bool is_read = request.kind == pb::IoRequest::READ;
     group_->charge_request(is_read ? request.range.length : request.payload.size());
   } else if (!can_write()) {
-    // A live migration has taken the write access, so a request without effect ends the marker.
+    // A live migration has taken the write access, so a request without effect replaces it.
     request = {.kind = pb::IoRequest::BLOCK_STATUS, .range = {0, kBlockSize}};
   }
   if (passed_snapshot_id_ == group_->get_snapshot_id()) return;
@@ -299,8 +342,10 @@ void VolumeSession::prepare_segment_request(IoQueue::Request& request) {
 
 void VolumeSession::push_snapshot_marker() {
   const std::uint64_t snapshot_id = group_->get_snapshot_id();
-  if (!end_status_.ok() || !can_write() || has_marker_ || passed_snapshot_id_ == snapshot_id)
+  if (!end_status_.ok() || !can_write() || !is_claimed_ || has_marker_ ||
+      passed_snapshot_id_ == snapshot_id) {
     return;
+  }
   has_marker_ = true;
   queue_.push_snapshot_marker(
       [this, snapshot_id](const Status& status, const pb::IoReply&, const Buffer&) {
@@ -310,6 +355,14 @@ void VolumeSession::push_snapshot_marker() {
         passed_snapshot_id_ = snapshot_id;
         push_snapshot_marker();
       });
+}
+
+void VolumeSession::push_claim(AttachedVolume::WriteCallback on_done) {
+  queue_.push_claim([this, on_done = std::move(on_done)](const Status& status, const pb::IoReply&,
+                                                         const Buffer&) mutable {
+    if (status.ok()) ++answered_marker_count_;
+    on_done(status);
+  });
 }
 
 bool VolumeSession::needs_mirror_watch() const {
@@ -458,6 +511,8 @@ void VolumeSession::handle_link_change(NodeLink& link) {
     if (&route == primary_.get()) {
       queue_.requeue_in_flight();
       is_primary_refusing_ = false;
+      const bool is_migrating = attachment_.config.attachment().has_peer();
+      if ((is_restored_when_idle_ || is_migrating) && !is_settled()) restore_if_idle();
     }
   }
   advance();
@@ -497,7 +552,6 @@ void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buff
 void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerMessage& message) {
   const bool is_current = route.is_about_exchange(message);
   if (message.has_opened()) {
-    has_opened_ = true;
     if (is_current && route.get_state() == State::kOpening) route.mark_open();
     add_controllers({message.opened().controllers().begin(), message.opened().controllers().end()});
     apply_config(message.opened().config());
@@ -649,6 +703,8 @@ pb::Open VolumeSession::make_open() const {
   open.set_writer_id(writer_id_);
   open.set_supports_relay(true);
   if (is_migration_peer()) open.set_change_count(attachment_.config.change_count());
+  if (former_writer_) *open.mutable_former_writer() = *former_writer_;
+  open.set_has_abandoned_writes(has_abandoned_writes());
   open.set_is_settled(!queue_.has_sent_write());
   if (const std::optional<Time> since = progress_.get_write_waiting_since()) {
     open.set_writer_wait_ms(to_milliseconds(context_.runtime.get_time() - *since));

@@ -32,6 +32,11 @@ class VolumeSession final : private NodeLink::Subscriber {
   void advance();
   // Tells the primary that no write is outstanding, unless one is or the primary knows.
   void report_settled(Callback on_done);
+  // A request without effect. Its reply shows that the primary has no later config.
+  void push_probe(AttachedVolume::WriteCallback on_done);
+  // Applies the controller's present config. Dropping the result cancels it.
+  std::shared_ptr<VolumeLocator::Query> fetch_latest_config(AttachedVolume::WriteCallback on_done);
+  [[nodiscard]] bool has_pending_resize() const;
   void add_controllers(std::vector<std::string> addresses);
   // Fails the pending and all later requests. Only the first call has an effect.
   void end_attachment(Status status);
@@ -49,6 +54,13 @@ class VolumeSession final : private NodeLink::Subscriber {
 
   // Makes the segment cut its group's snapshot, also if it gets no write.
   void push_snapshot_marker();
+  // For SegmentClaim. A segment sends no write or marker until it is claimed.
+  void push_claim(AttachedVolume::WriteCallback on_done);
+  void complete_claim() { is_claimed_ = true; }
+  [[nodiscard]] bool is_claimed() const { return is_claimed_; }
+  [[nodiscard]] bool can_write() const {
+    return attachment_.config.attachment_number() == writable_number_;
+  }
 
   // An idle segment may not have heard that it has grown, so its volume checks the range.
   [[nodiscard]] std::uint64_t get_size() const {
@@ -70,7 +82,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void handle_refusal(MemberRoute& route);
   void apply_config(const pb::VolumeConfig& config, bool is_from_controller = false);
   void restart_as_new_writer();
-  void withdraw_writes();
+  void withdraw_writes(bool is_repeatable);
   void request_write_access();
   void handle_write_access(const Result<pb::VolumeConfig>& config);
   void report_config();
@@ -79,6 +91,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void prefetch_mirror_address();
   void report_request_count(std::ptrdiff_t count);
   void advance_primary();
+  void announce_abandoned_writes();
   void prepare_segment_request(IoQueue::Request& request);
   void advance_mirror();
   void send_watch(MemberRoute& route, bool requests_takeover);
@@ -94,8 +107,14 @@ class VolumeSession final : private NodeLink::Subscriber {
 
   std::unique_ptr<MemberRoute> create_route(const pb::Member& member);
   MemberRoute& get_route(const NodeLink& link);
-  [[nodiscard]] bool can_write() const {
-    return attachment_.config.attachment_number() == writable_number_;
+  // To the server, a marker or a claim is a write.
+  [[nodiscard]] std::uint64_t count_answered_writes() const {
+    return queue_.get_answered_write_count() + answered_marker_count_;
+  }
+  [[nodiscard]] bool is_settled() const { return settled_write_count_ == count_answered_writes(); }
+  // The other host of a live migration must not read before they have completed.
+  [[nodiscard]] bool has_abandoned_writes() const {
+    return queue_.has_barrier() && can_write() && attachment_.config.attachment().has_peer();
   }
   [[nodiscard]] bool is_migration_peer() const {
     return attachment_.config.attachment().is_read_only();
@@ -113,11 +132,13 @@ class VolumeSession final : private NodeLink::Subscriber {
   std::uint64_t writer_id_;
   std::uint64_t writer_number_ = 0;
   Sequence acknowledged_sequence_;
+  std::optional<pb::Open::SettledWriter> former_writer_;
   std::uint64_t settled_write_count_ = 0;  // The answered writes at the last report_settled().
 
   std::uint64_t passed_snapshot_id_ = 0;  // The segment needs no cut up to this id.
+  bool is_claimed_ = group_ == nullptr;
   bool has_marker_ = false;
-  std::uint64_t answered_marker_count_ = 0;
+  std::uint64_t answered_marker_count_ = 0;  // And claims.
 
   std::optional<std::uint64_t> writable_number_;  // The attachment number with write access.
   std::shared_ptr<VolumeLocator::Query> access_query_;
@@ -130,7 +151,8 @@ class VolumeSession final : private NodeLink::Subscriber {
   std::unique_ptr<RelayForwarder> relay_;
   // The primary refused the last Open, so it is watched until it can serve.
   bool is_primary_refusing_ = false;
-  bool has_opened_ = false;
+  bool has_announced_abandoned_writes_ = false;  // In the last Open.
+  bool is_restored_when_idle_ = false;           // The owner calls restore_if_idle().
   std::shared_ptr<VolumeLocator::Query> idle_query_;
 
   std::ptrdiff_t reported_request_count_ = 0;

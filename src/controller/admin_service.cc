@@ -465,6 +465,10 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this segment"));
   }
   if (record != nullptr && request.locate_volume().snapshot_id() != 0) {
+    if (is_soft_deleted(*record)) {
+      return reply_after_confirmation(
+          call, absl::PermissionDeniedError("the snapshot's volume was deleted"));
+    }
     return reply_after_confirmation(call, locate_snapshot(zone_, *record, request.locate_volume()));
   }
   const ClientRole role =
@@ -472,6 +476,8 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   if (role != ClientRole::kNone && request.locate_volume().requests_write_access()) {
     return grant_write_access(call, *record);
   }
+  if (role != ClientRole::kNone && request.locate_volume().requires_latest_config())
+    return reply_after_confirmation(call, make_volume_reply(request, *record));
   if (role == ClientRole::kMigrationPeer)
     return call->send_reply(make_volume_reply(request, *record));
   if (role == ClientRole::kHolder) {

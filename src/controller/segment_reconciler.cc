@@ -135,8 +135,8 @@ std::optional<Status> SegmentReconciler::decide_resize(const pb::VolumeRecord& v
   const pb::SegmentLayout& layout = volume.layout();
   const std::uint64_t new_size = layout.pending_size_bytes();
   std::optional<Status> outcome = Status();
-  for (std::uint64_t index = layout.volume_size_bytes() / layout.segment_size_bytes();
-       index < count_segments(layout, new_size); ++index) {
+  for (std::uint64_t index = count_segments(layout) - 1; index < count_segments(layout, new_size);
+       ++index) {
     const pb::VolumeRecord* segment = zone_.volumes.find(get_owner_id(volume) + index);
     if (segment == nullptr) {
       return make_error(StatusCode::kAborted,
@@ -151,7 +151,10 @@ std::optional<Status> SegmentReconciler::decide_resize(const pb::VolumeRecord& v
                         index, volume.name(), format_size(new_size),
                         format_size(layout.volume_size_bytes()));
     }
-    if (segment->size_bytes() < segment_size && !is_growth_reserved(*segment)) outcome.reset();
+    if (find_operation(*segment, pb::VolumeOperation::kResize) != nullptr &&
+        !is_growth_reserved(*segment)) {
+      outcome.reset();
+    }
   }
   return outcome;
 }

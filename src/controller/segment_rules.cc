@@ -99,7 +99,18 @@ void apply_layout(pb::VolumeRecord& segment) {
   const std::uint64_t index = get_segment_index(segment);
   segment.set_size_bytes(
       std::max(segment.size_bytes(), get_segment_size(layout, index, layout.volume_size_bytes())));
-  plan_growth(segment, get_segment_size(layout, index, get_target_size(layout)));
+  const std::uint64_t target_size = get_segment_size(layout, index, get_target_size(layout));
+  if (layout.pending_size_bytes() == 0 || index + 1 != count_segments(layout) ||
+      target_size > segment.size_bytes()) {
+    return plan_growth(segment, target_size);
+  }
+  // Clients learn of a resize from the last segment, so its members confirm one that leaves it as
+  // it is too.
+  if (find_operation(segment, pb::VolumeOperation::kResize) == nullptr) {
+    start_operation(segment, pb::VolumeOperation::kResize)
+        .mutable_resize()
+        ->set_size_bytes(segment.size_bytes());
+  }
 }
 
 std::vector<const pb::VolumeRecord*> list_pairs(const VolumeTable& table,

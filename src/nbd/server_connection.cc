@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "nbd/saved_request.h"
 #include "nbd/volume_server.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead::nbd {
 namespace {
@@ -25,19 +26,27 @@ std::uint64_t get_buffered_size(const Request& request) {
   return has_data && request.range.length <= kMaxPayloadSize ? request.range.length : 0;
 }
 
-// The longest prefix of `range` that the volume reads with one request.
+// A prefix of `range` that the volume reads with one request. It lies within one segment, whose
+// size is a multiple of kMaxIoSize, so the volume keeps no data of it while it waits.
 ByteRange get_first_piece(ByteRange range) {
-  return {range.offset, std::min(range.length, kMaxIoSize - range.offset % kBlockSize)};
+  return {range.offset, std::min(range.length, kMaxIoSize - range.offset % kMaxIoSize)};
 }
 
+// For a write, the most segments that it can touch.
 std::size_t count_pieces(const Request& request) {
-  if (request.command != Command::kRead) return 1;
-  const std::uint64_t length = request.range.offset % kBlockSize + get_buffered_size(request);
-  return std::max<std::uint64_t>(1, round_up(length, kMaxIoSize) / kMaxIoSize);
+  if (request.command != Command::kRead && !request.is_write()) return 1;
+  const bool has_data = request.command == Command::kRead || request.command == Command::kWrite;
+  const std::uint64_t length = has_data ? get_buffered_size(request) : request.range.length;
+  const std::uint64_t end = request.range.offset % kMaxIoSize + length;
+  return std::clamp<std::uint64_t>(round_up(end, kMaxIoSize) / kMaxIoSize, 1, kMaxSegmentCount);
 }
 
 std::uint64_t get_reserved_size(const Request& request) {
-  return get_buffered_size(request) + count_pieces(request) * kRequestOverhead;
+  // The volume zeroes a part of a block by writing zeros, at either end of the range.
+  const bool has_zero_buffers = request.is_write() && request.command != Command::kWrite &&
+                                (request.range.offset | request.range.length) % kBlockSize != 0;
+  return get_buffered_size(request) + count_pieces(request) * kRequestOverhead +
+         (has_zero_buffers ? 2 * kBlockSize : 0);
 }
 
 ErrorCode to_error_code(Command command, const Status& status) {
@@ -58,8 +67,12 @@ ErrorCode to_error_code(Command command, const Status& status) {
 
 }  // namespace
 
-ServerConnection::ServerConnection(VolumeServer& server, std::unique_ptr<Stream> stream)
-    : server_(server), stream_(std::move(stream)), negotiation_(server.export_names_) {
+ServerConnection::ServerConnection(VolumeServer& server, std::unique_ptr<Stream> stream,
+                                   std::uint64_t index)
+    : server_(server),
+      stream_(std::move(stream)),
+      index_(index),
+      negotiation_(server.export_names_) {
   stream_->set_handlers({.on_data = [this](Buffer bytes) { handle_data(std::move(bytes)); },
                          .on_drained = [this] { advance(); },
                          .on_end_of_input = [this] { drain(); },
@@ -152,7 +165,8 @@ void ServerConnection::restore_unanswered_request(const Request& request) {
   ++pending_count_;
   if (request.command == Command::kRead) return start_read(request, std::move(memory));
   if (!request.is_write()) return start_block_status(request, std::move(memory));
-  server_.volume_->wait_for_writes(request.range, track_write(request, std::move(memory)));
+  server_.volume_->wait_for_writes(request.range,
+                                   track_write(request, std::move(memory), /*is_restored=*/true));
 }
 
 void ServerConnection::handle_data(Buffer bytes) {
@@ -331,29 +345,38 @@ void ServerConnection::start_read(const Request& request, MemoryReservation memo
   }
 }
 
+// A restored write has no payload to submit again.
 AttachedVolume::WriteCallback ServerConnection::track_write(const Request& request,
-                                                            MemoryReservation memory) {
+                                                            MemoryReservation memory,
+                                                            bool is_restored) {
   ++pending_write_count_;
-  return scope_.wrap([this, request, memory = std::move(memory)](const Status& status) mutable {
-    --pending_count_;
-    --pending_write_count_;
-    send_status(request, status);
-    finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
-    advance();
-  });
+  return scope_.wrap(
+      [this, request, is_restored, memory = std::move(memory)](const Status& status) mutable {
+        --pending_write_count_;
+        if (is_repeatable_write_error(status) && !is_restored && !is_suspending_)
+          return submit_write(request, std::move(memory));
+        --pending_count_;
+        send_status(request, status);
+        finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
+        advance();
+      });
 }
 
 void ServerConnection::start_write(Request request, MemoryReservation memory) {
-  Buffer payload = std::exchange(request.payload, {});
-  AttachedVolume::WriteCallback on_done = track_write(request, std::move(memory));
+  if (request.command == Command::kWrite && request.payload.size() < kMaxCopiedPayloadSize &&
+      server_.write_memory_.get_used_size() > kMaxUncopiedBacklog) {
+    request.payload = Buffer::copy_from(request.payload.as_span());
+  }
+  submit_write(request, std::move(memory));
+}
+
+void ServerConnection::submit_write(const Request& request, MemoryReservation memory) {
+  AttachedVolume::WriteCallback on_done =
+      track_write(request, std::move(memory), /*is_restored=*/false);
   if (request.command != Command::kWrite) {
     return server_.volume_->write_zeros(request.range, std::move(on_done));
   }
-  if (payload.size() < kMaxCopiedPayloadSize &&
-      server_.write_memory_.get_used_size() > kMaxUncopiedBacklog) {
-    payload = Buffer::copy_from(payload.as_span());
-  }
-  server_.volume_->write(request.range.offset, std::move(payload), std::move(on_done));
+  server_.volume_->write(request.range.offset, request.payload, std::move(on_done));
 }
 
 void ServerConnection::start_block_status(const Request& request, MemoryReservation memory) {

@@ -28,7 +28,7 @@ class ServerConnection final : private MemoryAccount::Waiter {
   static constexpr std::size_t kMaxRequestCount = 4096;
   static constexpr std::uint64_t kMaxBufferedSize = 64 * kMiB;
 
-  ServerConnection(VolumeServer& server, std::unique_ptr<Stream> stream);
+  ServerConnection(VolumeServer& server, std::unique_ptr<Stream> stream, std::uint64_t index);
   ServerConnection(const ServerConnection&) = delete;
   ServerConnection& operator=(const ServerConnection&) = delete;
   ~ServerConnection() { drop_next_request(); }
@@ -48,6 +48,7 @@ class ServerConnection final : private MemoryAccount::Waiter {
   // Adds the unsent replies.
   void collect_payloads(PayloadWriter& payloads) const;
 
+  [[nodiscard]] std::uint64_t get_index() const { return index_; }
   [[nodiscard]] bool has_client() const { return state_ <= State::kServing; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
@@ -87,7 +88,9 @@ class ServerConnection final : private MemoryAccount::Waiter {
   void start_request(Request request, MemoryReservation memory);
   void start_read(const Request& request, MemoryReservation memory);
   void start_write(Request request, MemoryReservation memory);
-  AttachedVolume::WriteCallback track_write(const Request& request, MemoryReservation memory);
+  void submit_write(const Request& request, MemoryReservation memory);
+  AttachedVolume::WriteCallback track_write(const Request& request, MemoryReservation memory,
+                                            bool is_restored);
   void restore_unanswered_request(const Request& request);
   void start_block_status(const Request& request, MemoryReservation memory);
   void finish_request(const Request& request, MemoryReservation memory, bool has_buffered_reply);
@@ -100,6 +103,7 @@ class ServerConnection final : private MemoryAccount::Waiter {
 
   VolumeServer& server_;
   std::unique_ptr<Stream> stream_;
+  const std::uint64_t index_;  // Among all that the server has had.
   Parser parser_;
   Negotiation negotiation_;
   State state_ = State::kNew;

@@ -26,11 +26,13 @@ VolumeServer::VolumeServer(Runtime& runtime, MemoryPool& pool,
       suspension_timer_(runtime) {}
 
 void VolumeServer::add_connection(std::unique_ptr<Stream> stream) {
-  connections_.emplace_back(*this, std::move(stream));
+  connections_.emplace_back(*this, std::move(stream), added_count_++);
 }
 
-void VolumeServer::start_connections() {
-  for (ServerConnection& connection : connections_) connection.start();
+void VolumeServer::start_connections(std::uint64_t count) {
+  for (ServerConnection& connection : connections_) {
+    if (connection.get_index() < count) connection.start();
+  }
 }
 
 void VolumeServer::drain(Callback on_drained) {

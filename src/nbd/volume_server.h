@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <list>
 #include <memory>
 #include <string>
@@ -19,9 +20,10 @@ class VolumeServer {
   VolumeServer(Runtime& runtime, MemoryPool& pool, std::unique_ptr<ResumableVolume> volume,
                std::vector<std::string> export_names);
 
-  // The handshake begins with the next start_connections().
   void add_connection(std::unique_ptr<Stream> stream);
-  void start_connections();
+  [[nodiscard]] std::uint64_t get_added_count() const { return added_count_; }
+  // Begins the handshake of the first `count` connections that were ever added.
+  void start_connections(std::uint64_t count = std::numeric_limits<std::uint64_t>::max());
   // Takes no more requests. `on_drained` runs once the connections have closed and the volume is
   // settled, and must not destroy the server.
   void drain(Callback on_drained);
@@ -67,6 +69,7 @@ class VolumeServer {
   std::unique_ptr<ResumableVolume> volume_;
   std::vector<std::string> export_names_;
   std::list<ServerConnection> connections_;
+  std::uint64_t added_count_ = 0;
   // The connection whose client is known to have outlived the others' latest request, or null.
   const ServerConnection* verified_sender_ = nullptr;
   Timer peer_check_timer_;

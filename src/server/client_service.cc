@@ -68,7 +68,8 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
     case pb::ClientMessage::kSnapshot:
       return snapshot_readers_
           .try_emplace(client_id, context_.runtime, context_.store, context_.replicas,
-                       context_.replicator.get_scheduler(), connection)
+                       context_.replicator.get_scheduler(), context_.proofs.lease,
+                       context_.controllers, connection)
           .first->second.handle_request(request);
     case pb::ClientMessage::kRelay:
     case pb::ClientMessage::BODY_NOT_SET:
@@ -140,6 +141,21 @@ void ClientService::record_last_writer(Replica& replica, const pb::Open& open) {
   }
 }
 
+// After a handover the source has another writer id, and may only read. It still knows that its
+// former id left no write outstanding, which the destination's reads on a lone primary wait for.
+void ClientService::settle_former_writer(Replica& replica, const pb::Open& open) {
+  const Sequence sequence(open.former_writer().acknowledged_sequence());
+  if (sequence == 0 || replica.is_paired() || replica.has_every_write() ||
+      replica.get_record().is_unverified() || open.epoch() != replica.get_epoch() ||
+      replica.get_record().writer_id() != open.former_writer().writer_id() ||
+      replica.get_stored().last_sequence < sequence) {
+    return;
+  }
+  context_.replicas.commit_writes(replica, sequence);
+  context_.replicas.set_writer(replica, 0);
+  context_.replicas.notify_change(replica.get_id());
+}
+
 void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& request) {
   const PairId id(request.volume_id());
   remove_watch(client_id, id);
@@ -155,6 +171,7 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
   context_.replicas.prove_cutovers(
       *replica, {context_.replicas.get_node_id(), Epoch(request.open().epoch()),
                  request.open().writer_number(), Sequence(request.open().acknowledged_sequence())});
+  settle_former_writer(*replica, request.open());
   // In a pair, every acknowledged write is committed already.
   if (!replica->is_paired()) {
     context_.replicas.commit_writes(*replica, Sequence(request.open().acknowledged_sequence()));
@@ -164,6 +181,12 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
                   std::make_unique<Session>(context_, *replica, connection, request.request_id(),
                                             request.open()),
                   request.open().supports_relay()};
+  if (access == Access::kReadOnly) {
+    sessions[id].session->set_holder_finder([this, id]() -> const Session* {
+      const auto holder = sessions_.find(id);
+      return holder != sessions_.end() ? holder->second.session.get() : nullptr;
+    });
+  }
   if (const std::uint64_t wait_ms = request.open().writer_wait_ms(); wait_ms != 0) {
     sessions[id].session->inherit_writer_wait(context_.runtime.get_time() - to_duration(wait_ms));
   }

@@ -64,6 +64,7 @@ class ClientService {
   // Uses what a client with access knows of the acknowledged writes.
   void weigh_evidence(Replica& replica, const pb::Open& open);
 
+  void settle_former_writer(Replica& replica, const pb::Open& open);
   void record_last_writer(Replica& replica, const pb::Open& open);
   void handle_frame(ClientId client_id, Frame frame);
   void handle_open(ClientId client_id, const pb::ClientMessage& request);

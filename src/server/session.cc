@@ -23,6 +23,7 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       id_(session_id),
       writer_id_(get_writer_id(open)),
       claim_(replica, open),
+      has_abandoned_writes_(open.has_abandoned_writes()),
       pair_id_(replica.get_id()),
       instance_(replica.get_instance()),
       generation_(replica.get_session_generation()),
@@ -295,8 +296,24 @@ void Session::sort_oversized_writes(const Replica& replica) {
   }
 }
 
+// Whether a write that has no sequence number yet, and whose caller may have gone, can change
+// `range`.
+bool Session::may_sequence_write_to(ByteRange range) const {
+  const auto is_overlapping = [range](const Request& request) {
+    return request.is_write() && request.range.offset < range.get_end() &&
+           range.offset < request.range.get_end();
+  };
+  return has_abandoned_writes_ ||
+         std::ranges::any_of(
+             std::array{&throttled_requests_, &unsequenced_writes_, &oversized_writes_,
+                        &pinning_writes_},
+             [&](const auto* requests) { return std::ranges::any_of(*requests, is_overlapping); });
+}
+
 // A client without a writer_id shares its predecessor's, so a base read needs its own rule.
 bool Session::can_start_read(const Replica& replica, const Request& request) const {
+  const Session* holder = find_holder_ ? find_holder_() : nullptr;
+  if (holder != nullptr && holder->may_sequence_write_to(request.range)) return false;
   return replica.contains(request.range) &&
          (!replica.may_lack_writes_of_others(writer_id_) || is_bug_injected("read_unsettled")) &&
          (!request.is_base_read || (replica.has_every_write() && claim_.is_accepted()));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <list>
 #include <optional>
 
@@ -50,6 +51,10 @@ class Session {
   [[nodiscard]] Replica* find_replica() const;
   // The client's writes have waited since `time`, in earlier sessions.
   void inherit_writer_wait(Time time) { inherited_wait_since_ = time; }
+  // For the peer of a live migration. The function returns the holder's session, or null.
+  void set_holder_finder(std::function<const Session*()> find_holder) {
+    find_holder_ = std::move(find_holder);
+  }
   // Fails if the request breaks the protocol.
   Status submit_request(Replica& replica, std::uint64_t request_id, const pb::IoRequest& request,
                         Buffer payload);
@@ -110,6 +115,7 @@ class Session {
   bool try_sequence_write(Replica& replica, Time now);
   void sort_oversized_writes(const Replica& replica);
   void resume_pinning_writes(Replica& replica);
+  [[nodiscard]] bool may_sequence_write_to(ByteRange range) const;
   [[nodiscard]] bool can_start_read(const Replica& replica, const Request& request) const;
   void start_read(Replica& replica, Request request);
   void handle_content(Request request, ReadResult content);
@@ -128,6 +134,8 @@ class Session {
   std::uint64_t writer_id_;
   WriterClaim claim_;
   bool has_submitted_write_ = false;  // Or a base read.
+  bool has_abandoned_writes_;
+  std::function<const Session*()> find_holder_;
   PairId pair_id_;
   std::uint64_t instance_;
   std::uint64_t generation_;

@@ -1,6 +1,7 @@
 #include "server/snapshot_reader.h"
 
 #include "protocol/error.h"
+#include "protocol/volume_attributes.h"
 #include "security/crypto.h"
 
 namespace bulkhead {
@@ -63,6 +64,13 @@ Result<SnapshotReader::CutIds> SnapshotReader::check_request(
       !is_equal_in_constant_time(request.secret(), snapshot->label().secret())) {
     return make_error(StatusCode::kPermissionDenied, "the secret of snapshot {} is wrong",
                       request.snapshot_id());
+  }
+  // Neither is final here, so the client asks the controller.
+  if (is_soft_deleted(replica->get_config()))
+    return absl::UnavailableError("the snapshot's volume was deleted");
+  if (!replica->is_paired() && !lease_.covers_volume(id, runtime_.get_time())) {
+    return absl::UnavailableError(
+        "this node has lost both the controller and its peer, and may have missed a deletion");
   }
   if (!pb::SnapshotRequest::Kind_IsValid(request.kind()) ||
       !replica->contains({request.offset(), request.length()}) ||
@@ -127,6 +135,8 @@ void SnapshotReader::send_reply(const pb::ClientMessage& message, Result<pb::IoR
     *envelope.mutable_io() = *std::move(reply);
   } else {
     *envelope.mutable_io()->mutable_error() = to_wire_error(reply.status());
+    if (absl::IsUnavailable(reply.status()))
+      envelope.mutable_io()->mutable_controllers()->Add(controllers_.begin(), controllers_.end());
   }
   connection_.send(envelope, std::move(payload));
 }

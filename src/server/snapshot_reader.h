@@ -5,21 +5,26 @@
 
 #include "io/network.h"
 #include "protocol/data.pb.h"
+#include "replication/lease.h"
 #include "replication/replica_table.h"
 #include "scheduling/copy_queue.h"
 
 namespace bulkhead {
 
 // Answers one connection's SnapshotRequests. A cut never changes, so a reply needs no proof of this
-// node's role. Destroying it drops the requests that have no reply yet.
+// node's role, but the node must be able to hear of a deletion. Destroying it drops the requests
+// that have no reply yet.
 class SnapshotReader {
  public:
   SnapshotReader(Runtime& runtime, Store& store, ReplicaTable& replicas, IoScheduler& scheduler,
+                 const Lease& lease, const std::vector<std::string>& controllers,
                  Connection& connection)
       : runtime_(runtime),
         store_(store),
         replicas_(replicas),
         scheduler_(scheduler),
+        lease_(lease),
+        controllers_(controllers),
         connection_(connection) {}
 
   void handle_request(const pb::ClientMessage& message);
@@ -38,6 +43,8 @@ class SnapshotReader {
   Store& store_;
   ReplicaTable& replicas_;
   IoScheduler& scheduler_;
+  const Lease& lease_;
+  const std::vector<std::string>& controllers_;
   Connection& connection_;
   std::map<std::string, CopyQueue> queues_;  // By tenant.
   std::size_t outstanding_count_ = 0;

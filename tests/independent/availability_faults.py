@@ -96,7 +96,7 @@ def run_standby_episode(testbed: Testbed, generator: random.Random) -> None:
     volume = testbed.volumes[0]
     testbed.record.fault_names.append("standby")
     size_bytes = volume.size_bytes + STANDBY_BYTES
-    grow_export(testbed, volume, size_bytes, has_faults=False)
+    grow_export(testbed, volume, size_bytes)
     connection = connect_to_export(volume.uri)
     data = os.urandom(4 * MIB)
     for offset in range(volume.size_bytes, size_bytes, len(data)):

@@ -231,22 +231,17 @@ def move_attachment(testbed: Testbed, volume: Volume, generator: random.Random,
     history.operations.extend(former_client.stop())
 
 
-def grow_export(testbed: Testbed, volume: Volume, size_bytes: int, has_faults: bool) -> None:
-    """Only during a fault may a new connection still get the former size."""
+def grow_export(testbed: Testbed, volume: Volume, size_bytes: int) -> None:
     testbed.record.fault_names.append("resize")
     log_event(f"resize {volume.id} to {size_bytes}")
     testbed.cluster.run_client("volume", "resize", volume.id, "--size", str(size_bytes))
-    if not has_faults:
-        testbed.expect_outcome(f"the size of {volume.id} after a resize",
-                               connect_to_export(volume.uri).get_size(), size_bytes)
-    wait_until(lambda: int(connect_to_export(volume.uri).get_size()) == size_bytes,
-               RECOVERY_TIMEOUT_SECONDS, f"the export to have {size_bytes} bytes")
+    testbed.expect_outcome(f"the size of {volume.id} after a resize",
+                           connect_to_export(volume.uri).get_size(), size_bytes)
 
 
-def resize_volume(testbed: Testbed, volume: Volume, has_faults: bool,
-                  generator: random.Random) -> None:
+def resize_volume(testbed: Testbed, volume: Volume, generator: random.Random) -> None:
     size_bytes = volume.size_bytes + BLOCK_SIZE * generator.randint(1, 100)
-    grow_export(testbed, volume, size_bytes, has_faults)
+    grow_export(testbed, volume, size_bytes)
     testbed.stop_client(volume)
     volume.size_bytes = size_bytes
     testbed.start_client(volume)
@@ -381,7 +376,7 @@ def run_fencing_episode(testbed: Testbed, generator: random.Random) -> None:
 def run_life_cycle_episode(testbed: Testbed, generator: random.Random) -> None:
     resized, recreated = generator.sample(testbed.volumes, 2)
     flaps = choose_flaps(testbed, generator, choose_roles(generator))
-    run_concurrently([partial(resize_volume, testbed, resized, bool(flaps)),
+    run_concurrently([partial(resize_volume, testbed, resized),
                       partial(recreate_volume, testbed, recreated), *flaps], generator)
 
 

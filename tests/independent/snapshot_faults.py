@@ -51,11 +51,9 @@ class VolumeTree:
         volume.attach_volume()
 
     def grow_volume(self, volume: ModeledVolume) -> None:
-        volume.detach_volume()  # During a fault, an attached export may keep its former size.
         volume.set_content(volume.values, len(volume.values) + self.generator.randint(1, 400))
         self.cluster.run_client("volume", "resize", volume.id, "--size",
                                 str(len(volume.values) * BLOCK_SIZE))
-        volume.attach_volume()
 
     def create_clone(self, volume: ModeledVolume) -> None:
         name = self.choose_snapshot(volume)

@@ -38,7 +38,7 @@ def change_volumes(testbed: Testbed, generator: random.Random) -> None:
     """Without concurrent faults, during which the previous release did not keep its promises."""
     moved, resized, recreated = generator.sample(testbed.volumes, 3)
     move_attachment(testbed, moved, generator)
-    resize_volume(testbed, resized, False, generator)
+    resize_volume(testbed, resized, generator)
     recreate_volume(testbed, recreated, generator)
 
 

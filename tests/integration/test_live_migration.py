@@ -13,7 +13,7 @@ from harness import MIB, connect_nbd, poll_command, read_range, wait_until, writ
 from harness.api import Api
 from harness.linux_guest import LinuxGuest
 from test_agent_upgrade import start_write
-from test_attachment_identity import call_agent
+from test_attachment_identity import call_agent, list_attachments, rename_agent
 from test_qemu_guest import (
     VERIFY_FILES, WRITE_ROUND, check_file_system, create_file_system, list_disk_options,
 )
@@ -212,6 +212,94 @@ def test_evacuated_host_drops_its_idle_attachments(start_cluster, layout, has_re
     wait_until(
         lambda: call_agent(cluster, "agent-1", "GET", "/v1/attachments")[1] == {"attachments": []},
         "the agent lists no attachment")
+
+
+@pytest.mark.parametrize("write_count", [60, 600], ids=["at the server", "in the agent"])
+def test_destination_reads_after_the_writes_of_a_client_that_has_exited(start_cluster, write_count):
+    cluster = start_cluster(agents=2)
+    migration = Migration(cluster)
+    destination = migration.attach_destination()
+    cluster.cli.run("volume", "set-limits", "data", "--iops", "5")
+    writer = connect_nbd(migration.source_uri)
+    cookies = [start_write(writer, b"n" * 4096, index * 8192) for index in range(write_count)]
+    assert poll_command(writer, cookies[10], 60)
+    del writer
+    # This call counts the clients, so the agent has seen the exit.
+    target = f"/v1/attachments/{list_attachments(cluster)[0]['id']}/settle"
+    assert call_agent(cluster, "agent-1", "POST", target)[0] == 409
+    offset = (write_count - 1) * 8192
+    buffer = nbd.Buffer(4096)
+    cookie = destination.aio_pread(buffer, offset)
+    is_complete = poll_command(destination, cookie, 2)
+    cluster.cli.run("volume", "set-limits", "data", "--iops", "300")
+    assert is_complete or poll_command(destination, cookie, 60)
+    assert buffer.to_bytearray() == read_range(migration.source, 4096, offset)
+
+
+@pytest.mark.parametrize("is_handed_over", [False, True])
+def test_destination_reads_after_the_primary_of_an_idle_source_falls_silent(
+        start_cluster, is_handed_over):
+    cluster = start_cluster(agents=2)
+    cluster.cli.run("recovery", "pause", "--zone", "a")
+    migration = Migration(cluster, ["--standby", "off"])
+    destination = migration.attach_destination()
+    primary = cluster.get_volume("data")["primary"]
+    cluster.pause_processes(primary, *["agent-1"] * is_handed_over)
+    wait_until(lambda: cluster.get_volume("data")["primary"] != primary, "the failover")
+    if is_handed_over:
+        start_write(destination, b"DEST", MIB)
+        wait_until(lambda: migration.get_hosts()[0] == "agent-2", "the handover")
+        cluster.resume_processes("agent-1")
+    assert read_range(destination, 7, LAST_SEGMENT, timeout_seconds=25) == b"initial"
+    cluster.kill_processes(primary)
+
+
+@with_each_layout
+def test_exit_of_a_client_fails_no_other_write_that_waits_for_the_handover(start_cluster, layout):
+    cluster = start_cluster(agents=2)
+    migration = Migration(cluster, layout)
+    destination, exiting_client = migration.attach_destination(), migration.attach_destination()
+    controllers = [process.name for process in cluster.list_processes("controller")]
+    cluster.stop_processes(*controllers)
+    cookie = start_write(destination, b"DEST", 0)
+    assert not poll_command(exiting_client, start_write(exiting_client, b"gone", LAST_SEGMENT), 0.5)
+    del exiting_client
+    assert not poll_command(destination, cookie, 0.5)
+    cluster.start_processes(*controllers)
+    assert poll_command(destination, cookie, 60)
+    assert read_range(destination, 7) == b"DESTial"
+    assert read_range(destination, 7, LAST_SEGMENT) == b"initial"
+
+
+@with_each_layout
+def test_hand_back_reaches_a_renamed_source_that_has_missed_the_handover(start_cluster, layout):
+    cluster = start_cluster(agents=2)
+    migration = Migration(cluster, layout)
+    rename_agent(cluster, "agent-1", "renamed")
+    source = connect_nbd(migration.source_uri)
+    write_range(source, b"source")
+    destination = migration.attach_destination()
+    volume = cluster.get_volume("data")
+    primary = (volume.get("segments") or [volume])[0]["primary"]
+    cluster.pause_processes(primary)
+    write_range(destination, b"DEST")
+    cluster.cli.run("volume", "hand-back", "data")
+    write_range(source, b"b" * 4096)
+    cluster.kill_processes(primary)
+
+
+def test_delete_with_the_number_of_an_earlier_destination_leaves_a_later_one(start_cluster):
+    cluster = start_cluster(agents=2)
+    migration = Migration(cluster)
+    migration.attach_destination()
+    first = list_attachments(cluster, "agent-2")[0]
+    target = f"/v1/attachments/{first['id']}?attachment_number={first['attachment_number']}"
+    cluster.cli.run("volume", "hand-back", "data")
+    assert call_agent(cluster, "agent-2", "DELETE", target)[0] == 200
+    assert not list_attachments(cluster, "agent-2")
+    destination = migration.attach_destination()
+    assert call_agent(cluster, "agent-2", "DELETE", target) == (200, {"was_attached": False})
+    assert read_range(destination, 7) == b"initial"
 
 
 def call_qmp(path, command, **arguments):

@@ -51,6 +51,10 @@ class BlockClientTest : public testing::Test {
     return client_.open_volume(attachment, {.on_ended = [this](const Status&) { ++ended_count_; }});
   }
 
+  void open_snapshot(const std::string& controller) {
+    volume_ = client_.open_volume({"a", {controller}, first_.config, {}, /*snapshot_id=*/1});
+  }
+
   void locate(Connection& peer, const Frame& frame) {
     pb::ControllerRequest request;
     ASSERT_TRUE(frame.parse_into(request));
@@ -426,6 +430,79 @@ TEST(PieceJoinerTest, FailureOfAPieceReplacesTheCancellationOfAnother) {
   joiner.complete_piece(absl::CancelledError("suspended"));
   joiner.complete_piece(absl::AbortedError("withdrawn"));
   EXPECT_TRUE(absl::IsAborted(result)) << result;
+}
+
+TEST_F(BlockClientTest, RefreshDoesNotTrustAPrimaryThatKnowsOnlyOfAPendingResize) {
+  first_.config.set_version(2);
+  first_.config.add_operations()->mutable_resize()->set_size_bytes(2 * kVolumeSize);
+  volume_->refresh_config(record_write());
+  EXPECT_FALSE(wait_for_writes(10s));
+  located_ = make_config(Epoch(3), first_, second_);
+  located_->set_size_bytes(2 * kVolumeSize);
+  ASSERT_TRUE(wait_for_writes(10s));
+  EXPECT_EQ(volume_->get_size(), 2 * kVolumeSize);
+}
+
+TEST_F(BlockClientTest, RefusalOfTheWriteAccessFromBeforeAHandBackDelaysNoWrite) {
+  open_session();
+  located_ = first_.config;
+  located_->set_attachment_number(2);
+  located_->mutable_attachment()->set_is_read_only(true);
+  first_.config.set_version(3);
+  first_.config.set_attachment_number(3);
+  volume_->refresh_attachment(first_.config);
+  start_write(0);
+  ASSERT_TRUE(world_.run_until([&] { return locate_count_ > 0; }));
+  located_ = first_.config;
+  EXPECT_TRUE(wait_for_writes(1s));
+}
+
+TEST_F(BlockClientTest, IdleVolumeThatHasSentNoRequestFollowsItsMoves) {
+  located_ = third_.config = make_config(Epoch(3), third_, second_);
+  volume_->restore_idle_session();
+  world_.run_for(1s);
+  EXPECT_EQ(third_.get_count(Body::kOpen), 1);
+}
+
+TEST_F(BlockClientTest, BadBlockOfASnapshotHoldsUpNoOtherRead) {
+  open_snapshot("controller:1");
+  first_.bad_offsets = second_.bad_offsets = {0};
+  world_.get_fabric().set_isolated("second", true);
+  Status bad_status;
+  volume_->read({0, kBlockSize}, [&](const Result<Buffer>& data) { bad_status = data.status(); });
+  world_.run_for(20s);
+  const Time started_at = host_.get_time();
+  for (std::uint64_t index = 1; index < 10; ++index)
+    EXPECT_TRUE(read({index * kBlockSize, kBlockSize}).ok());
+  EXPECT_LT(host_.get_time() - started_at, 100ms);
+  EXPECT_TRUE(bad_status.ok());
+  world_.get_fabric().heal();
+  EXPECT_TRUE(world_.run_until([&] { return absl::IsDataLoss(bad_status); }, 60s));
+}
+
+TEST_F(BlockClientTest, SnapshotLearnsTheControllersAddressesFromAnAttachCall) {
+  open_snapshot("former-controller:1");
+  first_.can_serve = second_.can_serve = false;
+  located_ = make_config(Epoch(3), third_, second_);
+  client_.add_controllers("a", {"controller:1"});
+  EXPECT_TRUE(read({0, kBlockSize}).ok());
+}
+
+TEST_F(BlockClientTest, SnapshotLearnsTheControllersAddressesFromAFormerMember) {
+  open_snapshot("former-controller:1");
+  first_.can_serve = second_.can_serve = false;
+  first_.controllers = {"controller:1"};
+  located_ = make_config(Epoch(3), third_, second_);
+  EXPECT_TRUE(read({0, kBlockSize}).ok());
+}
+
+TEST_F(BlockClientTest, SnapshotEndsAlthoughBothMembersHaveMissedItsDeletion) {
+  open_snapshot("controller:1");
+  EXPECT_TRUE(read({0, kBlockSize}).ok());
+  located_ = absl::PermissionDeniedError("the snapshot was deleted");
+  volume_->restore_idle_session();
+  world_.run_for(1s);
+  EXPECT_TRUE(absl::IsPermissionDenied(read({0, kBlockSize}).status()));
 }
 
 TEST_F(BlockClientTest, FencingFailsPendingAndLaterRequests) {

@@ -5,9 +5,11 @@
 #include <cstring>
 #include <list>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/data.pb.h"
+#include "protocol/error.h"
 #include "sim/process.h"
 
 namespace bulkhead {
@@ -48,6 +50,7 @@ class FakeNode {
   std::vector<std::string> controllers;
   bool can_serve = true;
   bool holds_writes = false;
+  std::set<std::uint64_t> bad_offsets;  // Of snapshot reads.
   std::vector<pb::ClientMessage> received;
 
  private:
@@ -84,6 +87,7 @@ class FakeNode {
       return peer.send(reply);
     }
     if (message.has_io()) return handle_io({&peer, message, frame.payload});
+    if (message.has_snapshot()) return read_snapshot(peer, message);
     watches_.erase(VolumeId(message.volume_id()));
     if (message.has_watch()) return handle_watch(peer, message);
     if (!message.has_open()) return;
@@ -109,6 +113,20 @@ class FakeNode {
       watches_[VolumeId(message.volume_id())] = {&peer, message};
       return;
     }
+    peer.send(reply);
+  }
+
+  void read_snapshot(Connection& peer, const pb::ClientMessage& message) {
+    const pb::SnapshotRequest& read = message.snapshot();
+    pb::ServerMessage reply = make_reply(message);
+    pb::IoReply& result = *reply.mutable_io();
+    if (can_serve && !bad_offsets.contains(read.offset())) {
+      return peer.send(
+          reply, Buffer::copy_from(std::span(content_).subspan(read.offset(), read.length())));
+    }
+    *result.mutable_error() =
+        to_wire_error(can_serve ? absl::DataLossError("bad") : absl::UnavailableError("gone"));
+    result.mutable_controllers()->Add(controllers.begin(), controllers.end());
     peer.send(reply);
   }
 

@@ -221,5 +221,15 @@ TEST(IoQueueTest, StaysWithinTheSessionLimitsAndKeepsRoomForOtherReads) {
   }
 }
 
+TEST(IoQueueTest, ReadDoesNotWaitForAllQueuedWrites) {
+  IoQueue queue;
+  const auto ignore = [](const Status&, const pb::IoReply&, const Buffer&) {};
+  for (std::uint64_t index = 1; index <= 10; ++index)
+    queue.push_write(index * kBlockSize, make_data(kBlockSize, 1), ignore);
+  queue.push_read({0, kBlockSize}, ignore);
+  EXPECT_EQ(queue.start_next(1).value_or(IoQueue::Request()).kind, pb::IoRequest::WRITE);
+  EXPECT_EQ(queue.start_next(2).value_or(IoQueue::Request()).range, ByteRange(0, kBlockSize));
+}
+
 }  // namespace
 }  // namespace bulkhead

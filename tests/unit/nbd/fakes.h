@@ -122,6 +122,7 @@ class FakeVolume final : public ResumableVolume {
   void resume(const pb::SavedVolume&, const PayloadReader&) override {}
   void collect_payloads(PayloadWriter&) const override {}
 
+  void refresh_config(WriteCallback) override {}
   void restore_idle_session() override {}
   void refresh_attachment(const pb::VolumeConfig&) override {}
   void wait_for_writes(ByteRange range, WriteCallback on_done) override {

@@ -61,6 +61,30 @@ TEST_F(VolumeServerTest, OnlyALiveClientThatHasNotDisconnectedIsCounted) {
   EXPECT_EQ(server.count_clients(), 1);
 }
 
+TEST_F(VolumeServerTest, ConnectionThatWasAddedAfterARefreshBeganWaitsForTheNext) {
+  const std::uint64_t count = server.get_added_count();
+  auto owned_stream = std::make_unique<FakeStream>();
+  const FakeStream& later = *owned_stream;
+  server.add_connection(std::move(owned_stream));
+  server.start_connections(count);
+  EXPECT_TRUE(later.output.empty());
+  server.start_connections(count + 1);
+  EXPECT_FALSE(later.output.empty());
+}
+
+// Otherwise the volume would keep one segment's data while the other segment is unavailable.
+TEST_F(VolumeServerTest, NoPieceOfAReadCrossesAPossibleSegmentBoundary) {
+  negotiate()->deliver(encode_request(Command::kRead, kMiB - kBlockSize, 2 * kBlockSize));
+  EXPECT_EQ(volume.pending.size(), 2);
+}
+
+TEST_F(VolumeServerTest, TrimReservesMemoryForEachSegmentThatItMayTouch) {
+  FakeStream* client = negotiate();
+  for (int index = 0; index < 1000; ++index)
+    client->deliver(encode_request(Command::kTrim, 0, kGiB));
+  EXPECT_EQ(volume.pending.size(), MemoryAccount::kMaxSize / kMiB);
+}
+
 // Suspends `server`, and returns the stream of its only connection in `successor`.
 FakeStream* pass_on_connection(FakeServer& server, VolumeServer& successor) {
   pb::SavedExport saved;

@@ -1,0 +1,31 @@
+# A deleted snapshot stayed readable
+
+## How it showed
+
+Four testers found that a snapshot's attachment kept reading after `volume delete` without `--purge`, and that `volume detach` could not
+find it any more. The tester of the clients also read a deleted snapshot through a member that was cut off from the zone.
+
+## Cause
+
+Neither the controller nor the servers looked at a restorable deletion. The command resolved the volume before it looked at the
+agent's exports. A member served a snapshot without any sign that it would have heard of a deletion, and the client asked the
+controller only when both members refused.
+
+## Fix
+
+- A server refuses the snapshots of a restorably deleted volume, and the controller then ends the attachment. The server's refusal is not
+  final, because it may have missed an undelete.
+- A server serves a snapshot only while it has a lease or is paired with the other member.
+- The agent asks the controller every 4 to 8 s about a snapshot that is being read, for a pair that is cut off together.
+- `volume detach` matches the agent's exports by name if the volume is not found.
+
+Requiring the lease alone was rejected: an outage of the controller would stop all readers of healthy snapshots.
+
+## Cost and limits
+
+A snapshot with one live member is not read without a controller, like a degraded volume. The deletion does not wait for a silent
+member's lease, so such a member can answer until that has expired.
+
+## Tests
+
+`test_snapshot_attachments.py`, and `BlockClientTest.SnapshotEndsAlthoughBothMembersHaveMissedItsDeletion`.
