@@ -13,4 +13,5 @@ timeout doubles for a holder that exceeds it, up to 2 minutes, and returns to 2 
 
 **Cost.** A lost request is repeated after up to 4 s, and a slow holder occupies the background repairs' 64 slots for longer.
 
-**Tests.** `SlowPeerRepairTest`, in which the peer takes 20 s for each disk operation.
+**Tests.** `SlowPeerRepairTest`, in which the peer takes 5 or 20 s for each disk operation. At 20 s its replies took up to 5 minutes, because each waits for a
+flush. A read still succeeds then, but the repair in the background does not.

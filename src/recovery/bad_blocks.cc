@@ -21,7 +21,7 @@ BlockOrigin derive_block_origin(const Store& store, const Replica& member, std::
   const Sequence committed_sequence = std::clamp(
       cutover_sequence, member.get_stored().committed_sequence, member.get_stored().last_sequence);
   // A chunk without data has no version, although it may have been trimmed.
-  const Sequence version = store.get_chunk_version(member.get_id(), offset / kChunkSize);
+  const Sequence version = store.get_block_version(member.get_id(), offset);
   return {.cutover_epoch = Epoch(member.get_record().cutover_epoch()),
           .sequence = version == 0 ? committed_sequence : std::min(version, committed_sequence),
           .has_uncommitted_write =

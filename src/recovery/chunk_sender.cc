@@ -37,6 +37,12 @@ void ChunkSender::read_ahead(std::uint64_t byte_limit, CopyQueue& queue) {
     const DirtyBlocks::Mask chunk_mask = compute_block_mask(index, {0, size});
     read->clears_chunk = read->version == 0 || step->chunk.mask >= chunk_mask;
     read->mask = read->clears_chunk ? store_.get_written_blocks(pair_id_, index) : step->chunk.mask;
+    // The last chunk of a larger candidate must be cleared, and a step must send something.
+    if (const DirtyBlocks::Mask mask = step->chunk.mask & ~step->kept_mask;
+        step->kept_mask != 0 && read->version != 0 && mask != 0 && step->chunk.mask <= chunk_mask) {
+      read->clears_chunk = false;
+      read->mask = mask;
+    }
     // A clone's origin may have stored zeros beyond its end, in the last chunk.
     read->mask &= chunk_mask;
     if (read->mask == 0) {

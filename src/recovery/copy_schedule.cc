@@ -8,6 +8,7 @@ namespace {
 // Bounds the memory of a copy. A delta of up to 16 GiB is known exactly before it is sent.
 constexpr std::size_t kMaxListedChunkCount = 65536;
 constexpr std::uint64_t kPageChunkCount = 4096;
+constexpr std::size_t kMaxKeptBlockCount = 65536;
 
 }  // namespace
 
@@ -18,6 +19,8 @@ CopySchedule::CopySchedule(Store& store, PairId pair_id, Callback on_listed)
       initial_committed_sequence_(store.find_replica(pair_id)->committed_sequence) {}
 
 void CopySchedule::add_write(ByteRange range) {
+  kept_offsets_.erase(kept_offsets_.lower_bound(range.offset),
+                      kept_offsets_.lower_bound(range.get_end()));
   const Sequence last_sequence = store_.find_replica(pair_id_)->last_sequence;
   if (range.length <= kMaxIoSize) return dirty_.add_change({range, last_sequence + 1});
   last_long_trim_ = last_sequence + 1;
@@ -37,15 +40,42 @@ bool CopySchedule::add_candidate_list(const pb::ChunkList& list) {
     // Without a watermark the candidate lists all that it holds, so the rest is empty already.
     lister_->omit_trims(initial_committed_sequence_);
   }
-  candidate_end_index_ = std::min(list.end_index(), kMaxChunkCount);
+  const std::uint64_t first_index =
+      std::exchange(candidate_end_index_, std::min(list.end_index(), kMaxChunkCount));
+  add_kept_blocks(first_index);
   for (int i = 0; i < list.indexes_size(); ++i) {
     const std::uint64_t index = list.indexes(i);
     const DirtyBlocks::Mask mask = ~(i < list.clean_masks_size() ? list.clean_masks(i) : 0);
     if (index >= candidate_end_index_ || mask == 0) return false;
     // Unless this replica lists the chunk too, it has not changed it since the watermark.
     dirty_.add_blocks(index, {mask, watermarks_.find_span(index).sequence});
+    for (DirtyBlocks::Mask rest = mask & find_kept_mask(index); rest != 0; rest &= rest - 1)
+      kept_offsets_.erase(index * kChunkSize + std::countr_zero(rest) * kBlockSize);
   }
   return true;
+}
+
+// A listing may name a whole chunk, and a mark proves that its own block is older than that.
+void CopySchedule::add_kept_blocks(std::uint64_t first_index) {
+  const std::uint64_t start = first_index * kChunkSize;
+  const std::uint64_t end =
+      std::min(candidate_end_index_ * kChunkSize, store_.find_replica(pair_id_)->size);
+  if (start >= end || !is_reusing_data()) return;
+  for (const BadBlock& block : store_.list_bad_blocks(pair_id_, {start, end - start},
+                                                      kMaxKeptBlockCount - kept_offsets_.size())) {
+    const Sequence watermark = watermarks_.find_span(block.offset / kChunkSize).sequence;
+    if (watermark != 0 && block.origin.sequence <= watermark && !block.origin.has_uncommitted_write)
+      kept_offsets_.insert(block.offset);
+  }
+}
+
+DirtyBlocks::Mask CopySchedule::find_kept_mask(std::uint64_t index) const {
+  DirtyBlocks::Mask mask = 0;
+  for (auto offset = kept_offsets_.lower_bound(index * kChunkSize);
+       offset != kept_offsets_.end() && *offset / kChunkSize == index; ++offset) {
+    mask |= compute_block_mask(index, {*offset, kBlockSize});
+  }
+  return mask;
 }
 
 std::uint64_t CopySchedule::get_listed_end_index() const {
@@ -97,7 +127,8 @@ std::optional<CopySchedule::Step> CopySchedule::take_step() {
   std::optional<Step> step;
   if (const auto index = dirty_.find_chunk(next_index_, end_index)) {
     next_index_ = *index + 1;
-    step = {*index, dirty_.take_chunk(*index), {next_index_, *pass_sequence_}};
+    step = {
+        *index, dirty_.take_chunk(*index), {next_index_, *pass_sequence_}, find_kept_mask(*index)};
     step->chunk.version = std::max(step->chunk.version, last_long_trim_);
   }
   if (end_index < kMaxChunkCount || dirty_.find_chunk(next_index_, end_index)) return step;

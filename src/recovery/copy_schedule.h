@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <optional>
 
 #include "protocol/peer.pb.h"
@@ -15,6 +17,8 @@ class CopySchedule {
     std::uint64_t index = 0;
     DirtyBlocks::Chunk chunk;
     Watermarks::Span progress;  // Holds once the candidate has this and all earlier steps.
+    // Bad blocks that the candidate already had, and may hold intact. They must not be sent.
+    DirtyBlocks::Mask kept_mask = 0;
   };
 
   // `on_listed` runs when take_step() may have something new.
@@ -55,13 +59,17 @@ class CopySchedule {
   [[nodiscard]] std::uint64_t get_listed_end_index() const;
   [[nodiscard]] bool should_list_from(std::uint64_t index) const;
   void begin_pass();
+  // For the chunks from `first_index` to the end of the candidate's latest list.
+  void add_kept_blocks(std::uint64_t first_index);
+  [[nodiscard]] DirtyBlocks::Mask find_kept_mask(std::uint64_t index) const;
 
   Store& store_;
   PairId pair_id_;
   Callback on_listed_;
   Watermarks watermarks_;  // As the copy found them.
   DirtyBlocks dirty_;
-  std::optional<ChangeLister> lister_;  // Empty until the candidate has answered.
+  absl::btree_set<std::uint64_t> kept_offsets_;  // See Step::kept_mask.
+  std::optional<ChangeLister> lister_;           // Empty until the candidate has answered.
   std::uint64_t candidate_end_index_ = 0;
   // The committed sequence at the start of the running pass.
   std::optional<Sequence> pass_sequence_;

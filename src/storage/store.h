@@ -403,6 +403,13 @@ class Store {
 
   // The sequence number of the last write that touched the chunk, or 0 if it holds no data.
   [[nodiscard]] virtual Sequence get_chunk_version(ImageId id, std::uint64_t index) const = 0;
+  // No write after this sequence number has changed the head's block, which holds data. It is at
+  // most the chunk's version, and equals that after a restart.
+  [[nodiscard]] virtual Sequence get_block_version(PairId id, std::uint64_t offset) const = 0;
+  // Grows with what two images of one replica do not share, and is 0 if they share everything. Its
+  // time does not depend on the replica's size.
+  [[nodiscard]] virtual std::uint64_t count_unshared_rows(ImageId id,
+                                                          SnapshotId other_id) const = 0;
   // One bit for each block of the chunk. A block whose bit is clear reads as zeros.
   [[nodiscard]] virtual std::uint64_t get_written_blocks(ImageId id, std::uint64_t index) const = 0;
   // kChunkSize times the number of chunks that hold data. Constant time.

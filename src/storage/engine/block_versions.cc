@@ -58,6 +58,15 @@ std::uint64_t BlockVersions::find_changed_blocks(RowIndex row, Sequence base) co
   return mask;
 }
 
+std::optional<Sequence> BlockVersions::find_version(RowIndex row, std::size_t block_index) const {
+  const Classes* classes = find_classes(row);
+  if (classes == nullptr) return std::nullopt;
+  for (const BlockClass& block_class : *classes) {
+    if ((block_class.mask >> block_index & 1U) != 0) return block_class.version;
+  }
+  return std::nullopt;
+}
+
 BlockVersions::Classes* BlockVersions::find_classes(RowIndex row) const {
   const std::size_t page = row / kRowsPerTablePage;
   if (page >= pages_.size() || pages_[page] == nullptr) return nullptr;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "storage/engine/format.h"
@@ -23,6 +24,8 @@ class BlockVersions {
   void clear_row(RowIndex row);
   // The blocks that may have changed after `base`, which is below the row's version.
   [[nodiscard]] std::uint64_t find_changed_blocks(RowIndex row, Sequence base) const;
+  // Empty if it is the row's.
+  [[nodiscard]] std::optional<Sequence> find_version(RowIndex row, std::size_t block_index) const;
 
  private:
   static constexpr std::size_t kClassCount = 5;

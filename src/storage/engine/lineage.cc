@@ -91,6 +91,16 @@ Sequence Lineage::find_version(ImageSlot slot, std::uint32_t chunk_index) {
                   images_.at(slot).counts.version_floor);
 }
 
+Sequence Lineage::find_block_version(ImageSlot slot, std::uint64_t offset) {
+  const auto chunk_index = static_cast<std::uint32_t>(offset / kChunkSize);
+  const TopRow top = find_top_row(slot, chunk_index);
+  const std::optional<Sequence> version =
+      top.is_own ? versions_.find_version(*top.index, offset % kChunkSize / kBlockSize)
+                 : std::nullopt;
+  return version ? std::max(*version, images_.at(slot).counts.version_floor)
+                 : find_version(slot, chunk_index);
+}
+
 void Lineage::add_head(View origin) {
   Image& head = images_[kHeadSlot];
   origin_ = origin;

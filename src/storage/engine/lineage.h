@@ -151,6 +151,8 @@ class Lineage {
   [[nodiscard]] std::uint64_t find_written_blocks(ImageSlot slot, std::uint32_t chunk_index);
   // 0 if the chunk holds no data.
   [[nodiscard]] Sequence find_version(ImageSlot slot, std::uint32_t chunk_index);
+  // An upper bound on the version of the block at `offset`.
+  [[nodiscard]] Sequence find_block_version(ImageSlot slot, std::uint64_t offset);
 
   void add_head(View origin);
   // Adds an image that shares everything with `source`. Requires a free slot.

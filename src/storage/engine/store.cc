@@ -443,6 +443,23 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     return index < kAllChunks.end ? image.lineage->find_version(image.slot, index) : Sequence();
   }
 
+  [[nodiscard]] Sequence get_block_version(PairId id, std::uint64_t offset) const override {
+    const ImageView image = catalog_.get_image(id);
+    const Sequence version = image.lineage->find_block_version(image.slot, offset);
+    // A copy's earlier versions may lack trims.
+    return std::min(get_chunk_version(id, offset / kChunkSize),
+                    std::max(version, catalog_.get_replica(id).stored.oldest_listable_sequence));
+  }
+
+  [[nodiscard]] std::uint64_t count_unshared_rows(ImageId id, SnapshotId other_id) const override {
+    const ImageView image = catalog_.get_image(id);
+    const ImageSlot other_slot = catalog_.get_image({id.pair_id, other_id}).slot;
+    std::uint64_t row_count = 0;
+    for (const Layer& layer : image.lineage->get_layers())
+      row_count += layer.viewers[image.slot] != layer.viewers[other_slot] ? layer.row_count : 0;
+    return row_count;
+  }
+
   [[nodiscard]] std::uint64_t get_written_blocks(ImageId id, std::uint64_t index) const override {
     const ImageView image = catalog_.get_image(id);
     return index < kAllChunks.end ? image.lineage->find_written_blocks(image.slot, index) : 0;

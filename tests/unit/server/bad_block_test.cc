@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/injected_bug.h"
@@ -210,6 +211,15 @@ TEST_F(SlowPeerRepairTest, ReadTakesTheReplyToAnEarlierRequest) {
   EXPECT_EQ((**read)->as_string_view().front(), 'a');
 }
 
+TEST_F(SlowPeerRepairTest, BackgroundRepairFinishes) {
+  // A reply takes a read and a flush, which is many operations.
+  servers[1].medium->get_options().latency = {5s, 5s};
+  ReplicaTable& replicas = servers[0].shard->get_node()->get_replicas();
+  mark_bad_block(get_store(0), replicas, *find_replica(0), kFirstBlock.offset);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(0)->get_bad_block_count() == 0; }, 900s));
+  EXPECT_TRUE(is_readable_locally(0, kFirstBlock));
+}
+
 TEST_F(BadBlockTest, MoveThatFindsABadBlockAfterItsSealKeepsThePeersCopy) {
   write_cold_blocks(kFirstBlock, 'b');
   corrupt_blocks(0, 'b');
@@ -325,6 +335,85 @@ TEST_F(BadBlockTest, PromotedStandbyIsAuditedBeforeTheLastGoodCopyIsReleased) {
   ASSERT_TRUE(wait_for_release(1));
   EXPECT_TRUE(is_readable_locally(0, kFirstBlock));
   EXPECT_TRUE(is_readable_locally(2, kFirstBlock));
+}
+
+// The first block is bad on both members of a new pair, which have written its neighbor before
+// their audits reach it. Node 1, which is away, has it intact.
+class NeighborOfBadBlockTest : public BadBlockTest {
+ protected:
+  void SetUp() override {
+    write_cold_blocks(kFirstBlock, 'b');
+    ASSERT_TRUE(wait_for_standby());
+    kill_server(1);
+    // The damage is found as late as in the audit of a large volume.
+    set_injected_bugs("skip_audit");
+    remirror_to(2);
+    write_cold_blocks(kSecondBlock, 'n');
+  }
+  std::optional<char> read_after_damage() {
+    for (const std::size_t index : {0, 2}) {
+      corrupt_blocks(index, 'b');
+      servers.at(index).shard->get_node()->get_replicas().set_audit(*find_replica(index),
+                                                                    pb::AUDIT_READING);
+    }
+    world.run_for(1s);
+    start_server(1);
+    return read_value(volume_, kFirstBlock);
+  }
+};
+
+TEST_F(NeighborOfBadBlockTest, FormerMemberSuppliesTheBlock) {
+  EXPECT_EQ(read_after_damage(), 'b');
+  EXPECT_EQ(read_value(volume_, kSecondBlock), 'n');
+}
+
+// A known issue: only the versions of whole chunks outlast a restart.
+TEST_F(NeighborOfBadBlockTest, FormerMemberIsExpectedToBeIgnoredAfterBothMembersHaveRestarted) {
+  for (const std::size_t index : {0, 2}) {
+    kill_server(index);
+    start_server(index);
+    world.run_for(2s);
+  }
+  ASSERT_TRUE(find_replica(0)->is_paired());
+  const std::optional<char> value = read_after_damage();
+  ASSERT_EQ(value.value_or('b'), 'b');
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
+}
+
+// A restarted source lists the whole chunk of the first block, which a standby holds intact.
+class IntactStandbyBlockTest : public BadBlockTest {
+ protected:
+  void SetUp() override {
+    write_cold_blocks(kFirstBlock, 'b');
+    ASSERT_TRUE(wait_for_standby());
+    grant_copy(0, 2, pb::CopyGrant::STANDBY, 0);
+    world.run_for(1s);
+    for (const std::size_t index : {0, 1}) corrupt_blocks(index, 'b');
+  }
+  std::optional<char> read_after_remirror() {
+    write_cold_blocks(kSecondBlock, 'n');
+    kill_server(0);
+    start_server(0);
+    world.run_for(2s);
+    EXPECT_EQ(read_value(volume_, kSecondBlock), 'n');
+    kill_server(1);
+    world.run_for(2s);
+    remirror_to(2);
+    EXPECT_EQ(read_value(volume_, kSecondBlock), 'n');
+    return read_value(volume_, kFirstBlock);
+  }
+};
+
+TEST_F(IntactStandbyBlockTest, CopyKeepsItIfTheSourceHasMarkedItsOwn) {
+  ASSERT_EQ(read_value(volume_, kFirstBlock), std::nullopt);
+  EXPECT_EQ(read_after_remirror(), 'b');
+}
+
+// A known issue, as above.
+TEST_F(IntactStandbyBlockTest, CopyIsExpectedToOverwriteItIfTheDamageIsFoundAfterTheRestart) {
+  const std::optional<char> value = read_after_remirror();
+  ASSERT_EQ(value.value_or('b'), 'b');
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
 }
 
 TEST_F(BadBlockTest, WithoutTheAuditAPromotedStandbyLosesTheBlock) {
