@@ -18,7 +18,7 @@ constexpr Duration kFetchTimeout = std::chrono::seconds(30);
 SnapshotFetch::SnapshotFetch(FetchContext& context, PairId pair_id, pb::HeldSnapshot snapshot,
                              std::shared_ptr<PeerLink> link,
                              std::optional<Epoch> former_member_epoch,
-                             absl::AnyInvocable<void(bool)> on_finished)
+                             absl::AnyInvocable<void(Outcome)> on_finished)
     : context_(context),
       image_(pair_id, SnapshotId(snapshot.snapshot_id())),
       snapshot_(std::move(snapshot)),
@@ -35,13 +35,29 @@ SnapshotFetch::SnapshotFetch(FetchContext& context, PairId pair_id, pb::HeldSnap
   step_timer_.start(Duration::zero(), [this] { handle_link_change(*link_); });
 }
 
-// Ids grow with time, so the nearest one differs least. A later one is preferred.
+// Ids grow with time, so the nearest one differs least. A later one is preferred. Only the holder
+// can tell whether reverts have made another one nearer.
 void SnapshotFetch::choose_base() {
   for (const auto& [id, held] : context_.index.get_snapshots(image_.pair_id)) {
     if (held.is_partial() || held.is_damaged()) continue;
     base_ = held;
     if (id > image_.snapshot_id) return;
   }
+}
+
+void SnapshotFetch::offer_other_bases(pb::CutRequest::List& list) const {
+  for (const auto cut_id : context_.index.list_cut_ids(image_.pair_id, /*includes_damaged=*/false))
+    list.add_other_base_cut_ids(cut_id);
+  // A former member's current data may be far from this replica's.
+  if (!former_member_epoch_) list.add_other_base_cut_ids(0);
+}
+
+bool SnapshotFetch::adopt_base(std::uint64_t cut_id) {
+  base_.Clear();
+  for (const auto& [id, held] : context_.index.get_snapshots(image_.pair_id)) {
+    if (held.cut_id() == cut_id && !held.is_damaged()) base_ = held;
+  }
+  return base_.cut_id() == cut_id;
 }
 
 bool SnapshotFetch::has_image() const {
@@ -80,6 +96,7 @@ void SnapshotFetch::advance() {
     pb::CutRequest request;
     request.mutable_list()->set_first_index(listed_end_index_);
     request.mutable_list()->set_base_cut_id(base_.cut_id());
+    if (!has_image() && base_.cut_id() != 0) offer_other_bases(*request.mutable_list());
     is_list_pending_ = true;
     send_request(std::move(request));
   }
@@ -113,6 +130,7 @@ bool SnapshotFetch::handle_list(const pb::CutReply::List& list) {
 }
 
 bool SnapshotFetch::add_image(const pb::CutReply::List& list) {
+  if (list.has_chosen_base_cut_id() && !adopt_base(list.chosen_base_cut_id())) return false;
   const StoredReplica* stored = context_.store.find_replica(image_.pair_id);
   const ImageId base(image_.pair_id, SnapshotId(base_.snapshot_id()));
   if (stored == nullptr || list.size_bytes() == 0 || list.size_bytes() % kBlockSize != 0 ||
@@ -185,9 +203,11 @@ bool SnapshotFetch::handle_piece(const pb::CutReply::Piece& piece, Buffer payloa
     if (content.bad_blocks.size() * kBlockSize < range.length)
       context_.store.repair_blocks(image_, range.offset, std::move(content));
   } else if (range.length > 0 || piece.is_chunk_empty()) {
-    if (!context_.space.make_room(context_.store.compute_newly_pinned_bytes(image_, chunk)) ||
-        !has_image())
+    if (!context_.space.make_room(context_.store.compute_newly_pinned_bytes(image_, chunk))) {
+      lacks_space_ = !context_.store.is_awaiting_space();
       return false;
+    }
+    if (!has_image()) return false;
     // Nothing lists a snapshot by its versions.
     context_.store.install_blocks(image_, range.offset, std::move(content),
                                   Sequence(range.length > 0 ? 1 : 0));
@@ -230,11 +250,14 @@ void SnapshotFetch::finish(bool is_successful) {
   if (std::exchange(is_finished_, true)) return;
   scope_.cancel();
   step_timer_.stop();
-  context_.runtime.schedule(
-      Duration::zero(),
-      scope_.wrap([is_successful, on_finished = std::move(on_finished_)]() mutable {
-        on_finished(is_successful);
-      }));
+  // A write has needed the space of the partial snapshot.
+  lacks_space_ |= size_ && context_.index.find_snapshot(image_) == nullptr;
+  const Outcome failure = lacks_space_ ? Outcome::kNoSpace : Outcome::kFailed;
+  const Outcome outcome = is_successful ? Outcome::kComplete : failure;
+  context_.runtime.schedule(Duration::zero(),
+                            scope_.wrap([outcome, on_finished = std::move(on_finished_)]() mutable {
+                              on_finished(outcome);
+                            }));
 }
 
 }  // namespace bulkhead

@@ -22,12 +22,15 @@ struct FetchContext {
 // so it shares the rest. If it is whole already, only its bad blocks are fetched.
 class SnapshotFetch {
  public:
-  // It must be destroyed before the snapshot is deleted. `on_finished` runs from the event loop,
-  // with whether the snapshot is now whole and undamaged, and may destroy it. If the holder is a
-  // former member, `former_member_epoch` is the pair's present epoch.
+  // kComplete means that the snapshot is whole and undamaged.
+  enum class Outcome { kComplete, kFailed, kNoSpace };
+
+  // It must be destroyed before a whole snapshot is deleted. `on_finished` runs from the event
+  // loop, and may destroy it. If the holder is a former member, `former_member_epoch` is the pair's
+  // present epoch.
   SnapshotFetch(FetchContext& context, PairId pair_id, pb::HeldSnapshot snapshot,
                 std::shared_ptr<PeerLink> link, std::optional<Epoch> former_member_epoch,
-                absl::AnyInvocable<void(bool)> on_finished);
+                absl::AnyInvocable<void(Outcome)> on_finished);
 
   void handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_link_change(const PeerLink& link);
@@ -36,9 +39,11 @@ class SnapshotFetch {
 
  private:
   void choose_base();
+  void offer_other_bases(pb::CutRequest::List& list) const;
   void advance();
   // Each returns false if the attempt has failed.
   bool handle_list(const pb::CutReply::List& list);
+  bool adopt_base(std::uint64_t cut_id);
   bool add_image(const pb::CutReply::List& list);
   bool handle_piece(const pb::CutReply::Piece& piece, Buffer payload);
   void queue_written_chunks(std::uint64_t end_index);
@@ -56,7 +61,7 @@ class SnapshotFetch {
   pb::HeldSnapshot snapshot_;
   std::shared_ptr<PeerLink> link_;
   std::optional<Epoch> former_member_epoch_;
-  absl::AnyInvocable<void(bool)> on_finished_;
+  absl::AnyInvocable<void(Outcome)> on_finished_;
   std::uint64_t exchange_id_;
   bool is_repair_ = false;
   pb::HeldSnapshot base_;  // Empty if the snapshot is compared as a whole.
@@ -70,6 +75,7 @@ class SnapshotFetch {
   // Requests are paid for when they are answered, so the window grows with the answers.
   std::size_t window_size_ = 1;
   SnapshotIndex::BlockOffsets bad_offsets_;  // Of the blocks that the holder lacks too.
+  bool lacks_space_ = false;
   bool is_finished_ = false;
   Timer step_timer_;
   Timer timeout_timer_;

@@ -14,6 +14,9 @@ constexpr Duration kMinFetchRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxFetchRetryDelay = std::chrono::seconds(10);
 // Each attempt at a repair reads the whole snapshot, and a block may be bad on every holder.
 constexpr Duration kMaxSnapshotRepairDelay = std::chrono::hours(1);
+// Writes change what a snapshot needs, so it may fit later without more space.
+constexpr Duration kMaxFetchSpaceWait = std::chrono::minutes(30);
+constexpr Duration kFetchSpacePollInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxFetchRetryDoublings = 20;
 
 }  // namespace
@@ -132,6 +135,7 @@ void SnapshotManager::update_replica(PairId id) {
   if (holder_ids.empty() || (replica != nullptr && replica->get_instance() != goal.instance))
     fetches_.erase(id);
   if (context_.store.find_replica(id) == nullptr) {
+    context_.space.set_fetch_blocked(id, false);
     goals_.erase(found);
     return start_fetches();
   }
@@ -172,6 +176,7 @@ std::vector<const pb::HeldSnapshot*> SnapshotManager::list_missing(PairId id,
 }
 
 void SnapshotManager::queue_goal(PairId id, Goal& goal) {
+  context_.space.set_fetch_blocked(id, false);
   if (!fetches_.contains(id) && !std::exchange(goal.is_queued, true)) queued_ids_.push_back(id);
   start_fetches();
 }
@@ -191,6 +196,7 @@ void SnapshotManager::start_fetches() {
       goal.instance = replica->get_instance();
       if (!replica->has_peer(NodeId(holder.node_id()))) former_member_epoch = replica->get_epoch();
     }
+    goal.fetch_space_bytes = replicas_.compute_unreserved_bytes();
     fetches_.try_emplace(id, context_, id,
                          *missing[goal.attempt_number / holders.size() % missing.size()],
                          links_.acquire_link(holder), former_member_epoch,
@@ -198,14 +204,33 @@ void SnapshotManager::start_fetches() {
   }
 }
 
-void SnapshotManager::finish_fetch(PairId id, bool is_successful) {
+void SnapshotManager::wait_for_space(PairId id, Time deadline) {
+  Goal& goal = goals_.at(id);
+  goal.retry_timer.start(kFetchSpacePollInterval, [this, id, deadline, &goal] {
+    if (replicas_.compute_unreserved_bytes() <= goal.fetch_space_bytes &&
+        context_.runtime.get_time() < deadline && !list_missing(id, goal).empty()) {
+      return wait_for_space(id, deadline);
+    }
+    queue_goal(id, goal);
+  });
+}
+
+void SnapshotManager::finish_fetch(PairId id, SnapshotFetch::Outcome outcome) {
   fetches_.erase(id);
   Goal& goal = goals_.at(id);
-  if (is_successful) {
+  if (outcome == SnapshotFetch::Outcome::kComplete) {
     goal.failure_count = 0;
     return queue_goal(id, goal);
   }
   ++goal.attempt_number;
+  if (outcome == SnapshotFetch::Outcome::kNoSpace && !goal.origin) {
+    spdlog::warn("volume {}: no space to fetch a snapshot; it stays degraded",
+                 format_volume_id(id));
+    context_.index.delete_partial_snapshots(id);
+    context_.space.set_fetch_blocked(id, true);
+    wait_for_space(id, context_.runtime.get_time() + kMaxFetchSpaceWait);
+    return start_fetches();
+  }
   const bool are_all_whole = std::ranges::all_of(goal.snapshots, [&](const auto& planned) {
     return context_.index.holds_cut({id, SnapshotId(planned.snapshot_id())}, planned.cut_id());
   });

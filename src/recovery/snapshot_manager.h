@@ -32,6 +32,7 @@ class SnapshotManager {
     std::size_t attempt_number = 0;
     std::size_t failure_count = 0;  // Since the last success or news.
     std::vector<NodeId> holder_ids;
+    std::uint64_t fetch_space_bytes = 0;  // The unreserved space at the start of the last fetch.
     bool is_queued = false;
     Timer retry_timer;
     Timer expiry_timer;
@@ -46,7 +47,9 @@ class SnapshotManager {
                                                                   const Goal& goal) const;
   void queue_goal(PairId id, Goal& goal);
   void start_fetches();
-  void finish_fetch(PairId id, bool is_successful);
+  void finish_fetch(PairId id, SnapshotFetch::Outcome outcome);
+  // Retries once the node has more space than the failed fetch had, or at `deadline`.
+  void wait_for_space(PairId id, Time deadline);
 
   FetchContext context_;
   ReplicaTable& replicas_;

@@ -1,5 +1,7 @@
 #include "recovery/snapshot_source.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "recovery/block_digest.h"
 #include "replication/watermarks.h"
 
@@ -56,6 +58,29 @@ void add_listed_chunks(const ChangePage& page, pb::CutReply::List& list) {
   list.set_end_index(round_up(page.end_offset, kChunkSize) / kChunkSize);
 }
 
+// The offered base that shares most with the cut, unless that is the requested one. What the
+// receiver's base does not share with the cut is stored again.
+std::optional<std::uint64_t> find_nearer_base(const Store& store, const SnapshotIndex& index,
+                                              PairId id, const pb::CutRequest& request) {
+  if (request.list().other_base_cut_ids().empty()) return std::nullopt;
+  absl::flat_hash_map<std::uint64_t, SnapshotId> ids_by_cut{{0, SnapshotId()}};
+  for (const auto& [snapshot_id, held] : index.get_snapshots(id)) {
+    if (!held.is_partial()) ids_by_cut[held.cut_id()] = snapshot_id;
+  }
+  const auto cut = ids_by_cut.find(request.cut_id());
+  if (cut == ids_by_cut.end() || cut->first == 0) return std::nullopt;
+  const auto compute_distance = [&](std::uint64_t cut_id) {
+    const auto base = ids_by_cut.find(cut_id);
+    return base != ids_by_cut.end() ? store.count_unshared_rows({id, cut->second}, base->second)
+                                    : UINT64_MAX;
+  };
+  const std::uint64_t cut_id =
+      std::ranges::min(request.list().other_base_cut_ids(), {}, compute_distance);
+  if (compute_distance(cut_id) >= compute_distance(request.list().base_cut_id()))
+    return std::nullopt;
+  return cut_id;
+}
+
 }  // namespace
 
 SnapshotSource::SnapshotSource(Runtime& runtime, Store& store, SnapshotIndex& index,
@@ -90,13 +115,18 @@ void SnapshotSource::handle_request(NodeId sender, const pb::PeerMessage& messag
 }
 
 void SnapshotSource::start_list(const std::shared_ptr<Job>& job) {
-  const pb::CutRequest& request = job->request.cut_request();
+  pb::CutRequest request = job->request.cut_request();
   const std::optional<ImageId> image = index_.find_cut(request.cut_id());
   if (!image) return finish_job(*job, {});
+  pb::CutReply reply;
+  if (const auto cut_id =
+          find_nearer_base(store_, index_, PairId(job->request.volume_id()), request)) {
+    request.mutable_list()->set_base_cut_id(*cut_id);
+    reply.mutable_list()->set_chosen_base_cut_id(*cut_id);
+  }
   const StoredSnapshot& snapshot = *store_.find_snapshot(*image);
   const std::uint64_t offset = std::min(request.list().first_index(), kMaxChunkCount) * kChunkSize;
   const std::optional<ImageId> base = index_.find_cut(request.list().base_cut_id());
-  pb::CutReply reply;
   reply.mutable_list()->set_has_base(base && offset < snapshot.size);
   reply.mutable_list()->set_sequence(snapshot.sequence);
   reply.mutable_list()->set_size_bytes(snapshot.size);

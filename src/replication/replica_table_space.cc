@@ -54,7 +54,11 @@ bool ReplicaTable::make_room(std::uint64_t byte_count, PairId spared_id) {
 }
 
 bool ReplicaTable::make_room_for_write(const Replica& replica, ByteRange range) {
-  return make_room(store_.compute_newly_pinned_bytes(replica.get_id(), range), replica.get_id());
+  const PairId id = replica.get_id();
+  if (make_room(store_.compute_newly_pinned_bytes(id, range), id)) return true;
+  // A partial snapshot shares chunks with the head that the peer's does not, so nobody has set
+  // space aside for them.
+  return snapshots_.delete_partial_snapshots(id) && make_room_for_write(replica, range);
 }
 
 // A message may take several installs into one chunk, and each asks for room for a new one.

@@ -119,6 +119,15 @@ void SnapshotIndex::delete_snapshot(ImageId id) {
   on_change_(id.pair_id);
 }
 
+bool SnapshotIndex::delete_partial_snapshots(PairId id) {
+  std::vector<SnapshotId> partial_ids;
+  for (const auto& [snapshot_id, snapshot] : get_snapshots(id)) {
+    if (snapshot.is_partial()) partial_ids.push_back(snapshot_id);
+  }
+  for (const SnapshotId snapshot_id : partial_ids) delete_snapshot({id, snapshot_id});
+  return !partial_ids.empty();
+}
+
 void SnapshotIndex::mark_damaged(ImageId id, const std::vector<std::uint64_t>& offsets) {
   if (const auto damage = shared_damages_.find(id); damage != shared_damages_.end()) {
     std::erase_if(damage->second.former_offsets, [&](const auto& entry) {

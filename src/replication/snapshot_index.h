@@ -47,6 +47,8 @@ class SnapshotIndex {
                       std::uint64_t size);
   void update_snapshot(PairId id, const pb::HeldSnapshot& snapshot);
   void delete_snapshot(ImageId id);
+  // Returns whether the pair had one. A fetch that is under way then fails.
+  bool delete_partial_snapshots(PairId id);
   // Does nothing unless the image is a snapshot. `offsets` are those of the bad blocks.
   void mark_damaged(ImageId id, const std::vector<std::uint64_t>& offsets);
   // A repair has read the whole snapshot, and `former_id`, a former member in `epoch`, also lacks

@@ -116,7 +116,13 @@ bool SnapshotSpace::admits_snapshot() const {
   return replicas_.compute_unreserved_bytes() >= get_capacity_part(kSnapshotRefusalPercent);
 }
 
+void SnapshotSpace::set_fetch_blocked(PairId id, bool is_blocked) {
+  blocked_fetch_ids_.erase(id);
+  if (is_blocked) blocked_fetch_ids_.insert(id);
+}
+
 bool SnapshotSpace::is_low() const {
+  if (!blocked_fetch_ids_.empty()) return true;
   const std::vector<std::uint64_t> sizes = list_refused_sizes();
   const std::uint64_t needed_bytes = std::max(
       get_capacity_part(kLowSpacePercent), sizes.empty() ? 0 : compute_needed_bytes(sizes.back()));

@@ -35,6 +35,8 @@ class SnapshotSpace {
   [[nodiscard]] bool admits_snapshot() const;
   // Whether the node has snapshots, and so little space for them that a volume should leave.
   [[nodiscard]] bool is_low() const;
+  // While a member lacks the space to fetch a snapshot, the node counts as low.
+  void set_fetch_blocked(PairId id, bool is_blocked);
   [[nodiscard]] bool is_waiting_for_space(PairId id) const;
   // What the disk lacks for the smallest write that it has just refused, or 0.
   [[nodiscard]] std::uint64_t compute_lacking_bytes() const;
@@ -88,6 +90,7 @@ class SnapshotSpace {
   std::map<PairId, Account> accounts_;
   std::uint64_t set_aside_bytes_ = 0;            // The sum of the mirrors' grants.
   std::map<std::uint64_t, Time> refusal_times_;  // By the bytes that a write would pin.
+  absl::btree_set<PairId> blocked_fetch_ids_;
   std::uint64_t generation_ = 0;
   Timer return_timer_{runtime_};
   CallbackScope scope_;

@@ -88,13 +88,13 @@ class ServerSnapshotTest : public testing::Test, public ScriptedZone {
     servers.at(source).grants.clear_copies();
     commit_epoch(source, target, {0, 1, 2, 3});
   }
-  pb::SnapshotRefusal revert_volume(std::size_t mirror, bool is_check = false) {
+  pb::SnapshotRefusal revert_volume(std::size_t mirror, bool is_check = false, int plan_index = 0) {
     pb::VolumeOperation& operation = *config.add_operations();
     const std::uint64_t number = config.version();
     operation.set_number(number);
-    operation.mutable_revert()->set_snapshot_id(1);
+    operation.mutable_revert()->set_snapshot_id(plan.snapshots(plan_index).snapshot_id());
     operation.mutable_revert()->set_is_check(is_check);
-    operation.mutable_revert()->set_cut_id(plan.snapshots(0).cut_id());
+    operation.mutable_revert()->set_cut_id(plan.snapshots(plan_index).cut_id());
     publish_config({0, mirror});
     EXPECT_TRUE(world.run_until(
         [&] { return get_report(mirror).progress().last_revert_number() == number; }, 10s));
@@ -268,6 +268,25 @@ TEST_F(ServerSnapshotTest, NewMemberTakesWritesFirstAndThenOnlyTheDifferences) {
   }
   EXPECT_EQ(servers[0].shard->get_node()->get_snapshot_source().get_sent_bytes(),
             kCount * kBlockSize);
+  EXPECT_EQ(get_store(2).get_pinned_bytes(), get_store(0).get_pinned_bytes());
+}
+
+TEST_F(ServerSnapshotTest, FetchKeepsWhatSnapshotsShareThroughReverts) {
+  constexpr std::uint64_t kLastSnapshotId = 8;
+  for (const std::uint64_t id : {1, 2}) {
+    fill_volume(id == 1 ? 'a' : 'b');
+    create_snapshot(id);
+  }
+  for (std::uint64_t id = 3; id <= kLastSnapshotId; ++id) {
+    ASSERT_EQ(revert_volume(1, /*is_check=*/false, /*plan_index=*/id % 2 == 1 ? 0 : 1),
+              pb::SNAPSHOT_NOT_REFUSED);
+    create_snapshot(id);
+  }
+  replace_peer(0, 2, pb::CopyGrant::MOVE);
+  ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+  for (std::uint64_t id = 1; id <= kLastSnapshotId; ++id)
+    EXPECT_EQ(read_snapshot(2, id, kSecond), id % 2 == 1 ? 'a' : 'b');
+  world.run_for(5s);
   EXPECT_EQ(get_store(2).get_pinned_bytes(), get_store(0).get_pinned_bytes());
 }
 
@@ -570,6 +589,50 @@ TEST_F(ServerSnapshotTest, OnlyAWriteThatPinsWaitsForTheMirrorsSpace) {
   EXPECT_TRUE(servers[0].snapshot_usage.is_waiting_for_space());
   delete_snapshots();
   EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 1s));
+}
+
+class FetchWithoutSpaceTest : public ServerSnapshotTest {
+ protected:
+  // The volume shares nothing with its snapshot, of which its new mirror, node 2, can hold half.
+  void SetUp() override {
+    fill_volume('a');
+    create_snapshot(1);
+    fill_volume('b');
+    neighbor_id_ = create_pair(2, 3, get_store(2).get_free_bytes() - kVolumeSize * 3 / 2);
+    set_snapshot_rate(0);
+    kill_server(1);
+    replace_peer(0, 2, pb::CopyGrant::REMIRROR);
+    world.run_for(1s);
+  }
+
+  PairId neighbor_id_;
+};
+
+TEST_F(FetchWithoutSpaceTest, WritesGoOnAndTheFetchWaitsForSpace) {
+  set_snapshot_rate(kGiB);
+  world.run_for(5s);
+  const std::uint64_t read_bytes = servers[0].medium->get_counters().read_bytes;
+  world.run_for(30s);
+  EXPECT_LT(servers[0].medium->get_counters().read_bytes - read_bytes, kVolumeSize);
+  EXPECT_TRUE(servers[2].report.is_snapshot_space_low());
+  fill_volume('c');
+
+  pb::ConfigUpdate update;
+  pb::VolumeConfig& tombstone = *update.add_configs() = get_replica(2, neighbor_id_).get_config();
+  tombstone.set_version(tombstone.version() + 1);
+  tombstone.set_is_deleted(true);
+  send_update(2, update);
+  ASSERT_TRUE(world.run_until([&] { return find_cut_id(2, 1) != 0; }, 10s));
+  EXPECT_EQ(read_snapshot(2, 1, kSecond), 'a');
+}
+
+TEST_F(FetchWithoutSpaceTest, WriteDuringTheFetchTakesThePartialSnapshotsSpace) {
+  set_snapshot_rate(kMiB);
+  ASSERT_TRUE(world.run_until([&] { return get_store(2).get_pinned_bytes() > 0; }, 60s));
+  set_snapshot_rate(0);
+  const std::uint64_t pairing_id = find_replica(0)->get_pairing_id();
+  fill_volume('c');
+  EXPECT_EQ(find_replica(0)->get_pairing_id(), pairing_id);
 }
 
 TEST_F(ServerSnapshotTest, FullPrimaryRefusesASnapshotAndKeepsWriting) {
