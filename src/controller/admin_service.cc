@@ -351,18 +351,18 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
     // An operator's quota is not the owner's.
     const pb::Quota quota = request.tenant() == current.tenant() ? request.quota() : pb::Quota();
     if (Status status = check_quota(quota, current.tenant(), growth); !status.ok()) {
-      return reply_after_confirmation(call, status);
+      return refuse_growth(call, status);
     }
   }
   if (!space_.is_sufficient(plan, **planned)) {
     return space_.request_plan(**planned, get_wait_timeout(*call),
                                [this, call](const Result<SpacePlanner::Plan>& new_plan) {
                                  new_plan.ok() ? change_volume(call, *new_plan)
-                                               : call->send_reply(new_plan.status());
+                                               : refuse_growth(call, new_plan.status());
                                });
   }
   Result<Callback> release_space = space_.apply_plan(plan, **planned);
-  if (!release_space.ok()) return reply_after_confirmation(call, release_space.status());
+  if (!release_space.ok()) return refuse_growth(call, release_space.status());
   add_reservation(current.tenant(), growth);
   if (new_name) claimed_names_.try_emplace(*new_name);
   commit_volume(
@@ -374,6 +374,31 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
         complete_change(call, id, true);
         if (new_name) release_name(*new_name);
       });
+}
+
+// The limits of a resize apply even if it fails. They do not change the revision of a call that is
+// to be repeated.
+void AdminService::refuse_growth(const AdminCallPointer& call, const Status& error) {
+  const Request& request = call->get_request();
+  const auto current = find_volume(request);
+  if (!request.update_volume().has_limits() || absl::IsUnavailable(error) ||
+      absl::IsDeadlineExceeded(error) || !current.ok() || call->is_abandoned() ||
+      find_unconfirmed_pair(zone_.volumes, **current) != nullptr) {
+    return reply_after_confirmation(call, error);
+  }
+  const VolumeId id((*current)->volume_id());
+  const auto repeat = [this, call, error] { refuse_growth(call, error); };
+  if (configs_.is_changing(id)) return configs_.run_when_idle(id, repeat);
+  if (!is_propagated(zone_.volumes, **current)) return segments_.run_when_propagated(id, repeat);
+  Request limits_request = request;
+  limits_request.clear_idempotency_key();  // Its repetition must try the resize again.
+  limits_request.clear_update_volume();
+  *limits_request.mutable_update_volume()->mutable_limits() = request.update_volume().limits();
+  auto planned = plan_change(**current, limits_request, "");
+  if (!planned.ok()) return reply_after_confirmation(call, planned.status());
+  if (!planned->has_value()) return reply_after_confirmation(call, error);
+  commit_volume(**std::move(planned), Priority::kRequest,
+                [call, error] { call->send_reply(error); });
 }
 
 void AdminService::commit_volume(pb::VolumeRecord record, Priority priority, Callback on_done) {

@@ -43,6 +43,7 @@ class AdminService {
   void release_name(const VolumeName& name);
   void change_volume(const AdminCallPointer& call, const SpacePlanner::Plan& plan = {});
   // Commits a volume's record, and calls back once its segments' records have followed it.
+  void refuse_growth(const AdminCallPointer& call, const Status& error);
   void commit_volume(pb::VolumeRecord record, RecordWriter::Priority priority, Callback on_done);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
   // Replies with the error unless the volume's record would outlive a loss of etcd.

@@ -172,6 +172,17 @@ def test_repeated_snapshot_create_returns_no_later_snapshot(tenant: Api) -> None
     assert tenant.send(*first_call).status == 409
 
 
+@pytest.mark.parametrize("size_bytes, status", [(1 << 40, 507), (1 << 43, 403)])
+def test_limits_apply_although_the_resize_is_refused(
+        operator: Api, volume_name: str, size_bytes: int, status: int) -> None:
+    tenant = operator.create_tenant(volume_name, quota={"size_bytes": 1 << 41})
+    path = "/v1/volumes/" + create_volume(tenant, "data")["id"]
+    for _ in range(2):
+        assert tenant.send("PATCH", path, {"size_bytes": size_bytes, "limits": {"iops": 77}},
+                           {"Idempotency-Key": "grow"}).status == status
+    assert tenant.call("GET", path)["limits"]["iops"] == 77
+
+
 def test_quota_bounds_count_and_size(operator: Api, volume_name: str) -> None:
     tenant = operator.create_tenant(volume_name, quota={"volume_count": 2, "size_bytes": 3 * MIB})
     create_volume(tenant, "v1")
