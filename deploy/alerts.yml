@@ -25,10 +25,12 @@ groups:
         annotations:
           summary: A request on {{ $labels.instance }} has waited over 30 s.
       - alert: BulkheadAgentDown
-        # A hung agent cannot report its stalls.
+        # A hung agent cannot report its stalls. The alert sustains itself after the last sample.
         expr: >-
           up{job="bulkhead-agent"} == 0
-          and on (instance) last_over_time(bulkhead_agent_attachments[1h]) > 0
+          and on (instance) (last_over_time(bulkhead_agent_attachments[1h]) > 0
+          or (last_over_time(ALERTS{alertname="BulkheadAgentDown"}[1h])
+          unless on (instance) last_over_time(bulkhead_agent_attachments[1h])))
         for: 30s
         labels: {severity: page}
         annotations:
@@ -71,11 +73,11 @@ groups:
         annotations:
           summary: In zone {{ $labels.zone }}, {{ $value }} volumes would fit on no other server after a failure.
       - alert: BulkheadLongStallExpected
-        expr: max by (zone, volume) (bulkhead_zone_expected_stall_seconds) > 30
+        expr: max by (zone) (bulkhead_zone_expected_stall_seconds) > 30
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: Writes to {{ $labels.volume }} would wait {{ $value | humanizeDuration }} if one of its servers failed.
+          summary: Writes to a volume of zone {{ $labels.zone }} would wait {{ $value | humanizeDuration }} if one of its servers failed.
       - alert: BulkheadReservedStandbyMissing
         expr: max by (zone) (bulkhead_zone_missing_standby_volumes) > 0
         for: 30m

@@ -55,6 +55,18 @@ tests:
           - {labels: '{alertname="BulkheadAgentDown",instance="hung"}', value: 1}
           - {labels: '{alertname="BulkheadApiDown"}', value: 1}
 
+  - name: an agent that stays down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="bulkhead-agent",instance="lost"}', values: 1 0x200}
+      - {series: 'bulkhead_agent_attachments{instance="lost"}', values: 2 stale}
+      - {series: 'up{job="bulkhead-agent",instance="emptied"}', values: 1 0x9 1 0x190}
+      - {series: 'bulkhead_agent_attachments{instance="emptied"}', values: 2 stale _x9 0 stale}
+    promql_expr_test:
+      - expr: group by (instance) (ALERTS{alertname="BulkheadAgentDown",alertstate="firing"})
+        eval_time: 3h
+        exp_samples: [{labels: '{instance="lost"}', value: 1}]
+
   - name: snapshots
     interval: 1m
     input_series:
@@ -111,18 +123,18 @@ tests:
     input_series:
       - {series: 'bulkhead_zone_volumes_without_target{zone="a"}', values: 2x70}
       - {series: 'bulkhead_zone_volumes_without_target{zone="b"}', values: 0x50 2x20}
-      - {series: 'bulkhead_zone_expected_stall_seconds{zone="a",volume="vol-a"}', values: _x30 90x40}
-      - {series: 'bulkhead_zone_expected_stall_seconds{zone="b",volume="vol-b"}', values: 90x70}
+      - {series: 'bulkhead_zone_expected_stall_seconds{zone="a"}', values: _x30 90x40}
+      - {series: 'bulkhead_zone_expected_stall_seconds{zone="b"}', values: 90x70}
       - {series: 'bulkhead_zone_missing_standby_volumes{zone="a"}', values: 1x70}
       - {series: 'bulkhead_zone_missing_standby_volumes{zone="b"}', values: 0x50 1x20}
       - {series: 'bulkhead_zone_spread_violation_volumes{zone="a"}', values: 0x50 1x20}
       - {series: 'bulkhead_zone_spread_violation_volumes{zone="b"}', values: 1x70}
     promql_expr_test:
-      - expr: count by (alertname, zone, volume) (ALERTS{alertstate="firing",zone!=""})
+      - expr: count by (alertname, zone) (ALERTS{alertstate="firing",zone!=""})
         eval_time: 65m
         exp_samples:
           - {labels: '{alertname="BulkheadVolumesWithoutTarget",zone="a"}', value: 1}
-          - {labels: '{alertname="BulkheadLongStallExpected",zone="b",volume="vol-b"}', value: 1}
+          - {labels: '{alertname="BulkheadLongStallExpected",zone="b"}', value: 1}
           - {labels: '{alertname="BulkheadReservedStandbyMissing",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadSpreadGroupViolated",zone="b"}', value: 1}
 

@@ -53,9 +53,11 @@ Status set_recovery_budget(const CliSession& session) {
                         format_rate_field(status, "copy_limit_bytes_per_second"));
   }
   if (is_budget_at_minimum(status)) {
-    const std::string note =
-        "Servers keep only the share that rejoin needs. Nothing is copied to new replicas, so "
-        "writes to a degraded volume wait until its other server returns.";
+    const std::string note = fmt::format(
+        "Servers keep only the share that rejoin needs, so rejoin and repair may still send {}. "
+        "Nothing is copied to new replicas, so "
+        "writes to a degraded volume wait until its other server returns.",
+        format_rejoin_limit(status));
     if (session.arguments.has("--json")) print_note("note: " + note);
     text += "\n" + note;
   }

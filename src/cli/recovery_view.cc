@@ -15,6 +15,12 @@ bool is_budget_at_minimum(const json& status) {
          status.value("copy_limit_bytes_per_second", json()) == 0;
 }
 
+std::string format_rejoin_limit(const json& status) {
+  return format_rate_field(status, status.at("budget_bytes_per_second") == 0
+                                       ? "rejoin_bytes_per_second"
+                                       : "budget_bytes_per_second");
+}
+
 std::string format_recovery_entries(const json& entries) {
   std::vector<Row> rows{
       {"VOLUME", "STATE", "WRITER WAITS", "DEGRADED", "REMAINING", "RATE", "SOURCE", "TARGET"}};

@@ -10,7 +10,7 @@ using nlohmann::json;
 
 std::string format_budget(const json& recovery) {
   if (recovery.at("settings").at("is_paused")) return "paused";
-  if (is_budget_at_minimum(recovery)) return "rejoin only";
+  if (is_budget_at_minimum(recovery)) return "rejoin only, " + format_rejoin_limit(recovery);
   return format_rate_field(recovery, "budget_bytes_per_second");
 }
 

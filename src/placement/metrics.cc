@@ -2,13 +2,8 @@
 
 #include <map>
 
-#include "common/volume_id.h"
-
 namespace bulkhead {
 namespace {
-
-// Bounds the series, and the alerts that name a volume.
-constexpr int kMaxNamedVolumeCount = 10;
 
 void collect_queue_metrics(const pb::RecoveryStatus& status, MetricSet& metrics) {
   const auto& counts = status.queued_count_by_reason();
@@ -55,15 +50,8 @@ void collect_server_metrics(const pb::RecoveryStatus& status, MetricSet& metrics
   metrics.add_gauge("zone_long_stall_volumes",
                     "Written volumes that would stall over 30 s if one of their servers failed.",
                     status.long_stall_count());
-  const auto add_stall = [&](const std::string& volume, double seconds) {
-    metrics.add_gauge("zone_expected_stall_seconds", "The ten longest of those stalls, or 0.",
-                      seconds, {{"volume", volume}});
-  };
-  if (status.long_stall_seconds().empty()) add_stall("", 0);
-  for (int i = 0; i < std::min(status.long_stall_seconds_size(), kMaxNamedVolumeCount); ++i) {
-    add_stall(format_volume_id(VolumeId(status.long_stall_volume_ids(i))),
-              status.long_stall_seconds(i));
-  }
+  metrics.add_gauge("zone_expected_stall_seconds", "The longest of those stalls, or 0.",
+                    status.long_stall_seconds().empty() ? 0 : status.long_stall_seconds(0));
   metrics.add_gauge("zone_spread_violation_volumes",
                     "Volumes that share a server with another of their spread group.",
                     status.spread_violation_count());
