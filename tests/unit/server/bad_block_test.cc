@@ -257,6 +257,7 @@ TEST_F(BadBlockTest, BothMembersTakeAnUnacknowledgedWriteIfItIsTheOnlyContentLef
   servers[0].medium->get_options().is_hung = false;
   corrupt_blocks(0, 'a');
   start_server(0);
+  remove_peer(0);
   force_new_attachment({0});
   world.run_for(2s);
   ASSERT_EQ(find_replica(0)->get_stored().last_sequence, 1);
