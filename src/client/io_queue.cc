@@ -282,7 +282,22 @@ bool IoQueue::handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
   return true;
 }
 
-void IoQueue::release_window(const Operation& operation) {
+void IoQueue::suspend_write(std::uint64_t request_id) {
+  const auto found = in_flight_by_id_.find(request_id);
+  if (found == in_flight_by_id_.end()) return;
+  release_window(*found->second);
+  found->second->is_suspended = true;
+}
+
+void IoQueue::resume_write(std::uint64_t request_id) {
+  const auto found = in_flight_by_id_.find(request_id);
+  if (found == in_flight_by_id_.end() || !found->second->is_suspended) return;
+  requeue_operation(found->second);
+  in_flight_by_id_.erase(found);
+}
+
+void IoQueue::release_window(Operation& operation) {
+  if (std::exchange(operation.is_suspended, false)) return;
   Window& window = windows_[operation.window_index];
   --window.request_count;
   window.payload_size -= operation.get_payload_size();
@@ -300,14 +315,15 @@ void IoQueue::release_blocks(Handle write) {
   }
 }
 
+void IoQueue::requeue_operation(Handle operation) {
+  release_window(*operation);
+  operation->request_id = 0;
+  OperationList& ready = windows_[operation->window_index].ready;
+  ready.splice(ready.begin(), in_flight_, operation);
+}
+
 void IoQueue::requeue_in_flight() {
-  while (!in_flight_.empty()) {
-    const auto operation = std::prev(in_flight_.end());
-    release_window(*operation);
-    operation->request_id = 0;
-    OperationList& ready = windows_[operation->window_index].ready;
-    ready.splice(ready.begin(), in_flight_, operation);
-  }
+  while (!in_flight_.empty()) requeue_operation(std::prev(in_flight_.end()));
   in_flight_by_id_.clear();
   for (Operation& write : windows_[kWrites].ready) {
     if (std::exchange(write.has_base_data, false)) write.data = {};

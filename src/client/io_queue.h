@@ -58,6 +58,9 @@ class IoQueue {
   // if the reply does not match it.
   [[nodiscard]] bool handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
                                   const Buffer& payload);
+  // See ServerMessage.write_suspended and write_resumed. Both ignore any other `request_id`.
+  void suspend_write(std::uint64_t request_id);
+  void resume_write(std::uint64_t request_id);
   // The requests in flight will get no reply: queues them again, ahead of the others.
   void requeue_in_flight();
   void fail_all(const Status& status);
@@ -113,6 +116,7 @@ class IoQueue {
     // Once the content has been sent it must not change, because it may have been applied.
     bool is_content_sent = false;
     std::uint64_t request_id = 0;  // 0 unless in flight.
+    bool is_suspended = false;     // In flight, but outside its window.
     std::size_t blocker_count = 0;
     Barrier* next_barrier = nullptr;  // Of a write.
     std::vector<Handle> dependents;
@@ -155,7 +159,8 @@ class IoQueue {
   void merge_dependents(Handle write, std::uint64_t max_length);
   std::optional<Handle> find_unsent_write(ByteRange range);
   IntervalMap::iterator find_first_interval_after(std::uint64_t offset);
-  void release_window(const Operation& operation);
+  void release_window(Operation& operation);
+  void requeue_operation(Handle operation);
   void release_blocks(Handle write);
   void pass_barriers();
 

@@ -520,7 +520,7 @@ void VolumeSession::handle_link_change(NodeLink& link) {
 
 void VolumeSession::handle_message(NodeLink& link, const pb::ServerMessage& message,
                                    const Buffer& payload) {
-  if (message.has_io()) {
+  if (message.has_io() || message.has_write_suspended() || message.has_write_resumed()) {
     if (primary_ != nullptr && &primary_->get_link() == &link) handle_io_reply(message, payload);
   } else if (message.has_relay_request()) {
     if (&get_route(link) == primary_.get()) handle_relay_request();
@@ -532,6 +532,8 @@ void VolumeSession::handle_message(NodeLink& link, const pb::ServerMessage& mess
 
 void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buffer& payload) {
   if (primary_->get_state() != State::kOpen) return;
+  if (message.has_write_suspended()) return queue_.suspend_write(message.request_id());
+  if (message.has_write_resumed()) return queue_.resume_write(message.request_id());
   acknowledged_sequence_ = std::max(acknowledged_sequence_, Sequence(message.io().sequence()));
   const std::uint64_t write_count = queue_.get_answered_write_count();
   const bool is_valid = queue_.handle_reply(message.request_id(), message.io(), payload);
@@ -702,6 +704,7 @@ pb::Open VolumeSession::make_open() const {
   open.set_acknowledged_sequence(acknowledged_sequence_);
   open.set_writer_id(writer_id_);
   open.set_supports_relay(true);
+  open.set_supports_suspension(true);
   if (is_migration_peer()) open.set_change_count(attachment_.config.change_count());
   if (former_writer_) *open.mutable_former_writer() = *former_writer_;
   open.set_has_abandoned_writes(has_abandoned_writes());

@@ -55,7 +55,8 @@ void PurgeSelector::set_volume(const pb::VolumeRecord& volume) {
   const std::string& group = volume.placement_rules().spread_group();
   if (group.empty()) return;
   const auto [first, last] = get_spread_groups(tenant_).equal_range(group);
-  for (const auto& [name, other] : std::ranges::subrange(first, last)) {
+  for (auto entry = first; entry != last; ++entry) {
+    const pb::VolumeRecord* other = entry->second;
     if (other->volume_id() == volume.volume_id()) continue;
     for (const pb::VolumeRecord* pair : list_pairs(zone_->volumes, *other)) {
       for (const std::uint64_t id : {pair->primary_node_id(), pair->mirror_node_id()}) {

@@ -153,6 +153,7 @@ bool ReplicaTable::evict_for_allocation(std::uint64_t byte_count, Eviction evict
   const auto victims = list_victims(eviction, spared_id);
   if (!victims.empty() && !is_volume_available(victims.front().second)) {
     std::vector<PairId> ids;
+    ids.reserve(victims.size());
     for (const auto& [rank, id] : victims) ids.push_back(id);
     // The disk's unreserved bytes include this shard's caches and standbys already.
     if (compute_unreserved_bytes() + store_.compute_releasable_bytes(ids) <

@@ -8,6 +8,9 @@
 namespace bulkhead {
 namespace {
 
+// Of the writes that wait for snapshot space. The kept ones take half of a client's write window.
+constexpr std::size_t kMaxKeptPinningWriteCount = 256;
+constexpr std::size_t kMaxSuspendedWriteCount = 4096;
 // The limits that data.proto states.
 constexpr std::size_t kMaxOutstandingCount = 1024;
 constexpr std::uint64_t kMaxOutstandingBytes = 32 * kMiB;
@@ -37,6 +40,7 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       totals_(context.activity.get_totals(pair_id_)),
       prover_(context.runtime, context.proofs, [this] { advance_if_current(); }),
       throttle_timer_(context.runtime) {
+  supports_suspension_ = open.supports_suspension();
   BULKHEAD_CHECK(find_replica() == &replica && replica.is_epoch_durable() &&
                      open.attachment_number() == attachment_number_ &&
                      open.acknowledged_sequence() <= inherited_sequence_,
@@ -280,10 +284,38 @@ void Session::resume_pinning_writes(Replica& replica) {
   std::deque<Request> resumed_writes;
   for (Request& write : std::exchange(pinning_writes_, {})) {
     const bool must_wait = replica.is_paired() && !space.can_write(replica, write.range);
-    (must_wait ? pinning_writes_ : resumed_writes).push_back(std::move(write));
+    if (must_wait || !write.is_suspended) {
+      (must_wait ? pinning_writes_ : resumed_writes).push_back(std::move(write));
+      continue;
+    }
+    pb::ServerMessage message = make_message(write.id);
+    message.set_write_resumed(true);
+    connection_.send(message);
   }
+  if (supports_suspension_ && space.is_waiting_for_space(pair_id_)) suspend_pinning_writes();
   for (; !resumed_writes.empty(); resumed_writes.pop_back())
     unsequenced_writes_.push_front(std::move(resumed_writes.back()));
+}
+
+// The first writes keep their payloads, so that they need no round trip once there is space.
+void Session::suspend_pinning_writes() {
+  std::size_t kept_count = 0;
+  std::uint64_t kept_bytes = 0;
+  for (std::size_t i = 0; i < std::min(pinning_writes_.size(), kMaxSuspendedWriteCount); ++i) {
+    Request& write = pinning_writes_[i];
+    if (write.is_suspended) continue;
+    kept_bytes += write.get_transfer_size();
+    if ((++kept_count <= kMaxKeptPinningWriteCount && kept_bytes <= kMaxIoSize) ||
+        write.split_length > 0) {
+      continue;
+    }
+    remove_outstanding(write, context_.runtime.get_time());
+    write.is_suspended = true;
+    write.data = {};
+    pb::ServerMessage message = make_message(write.id);
+    message.set_write_suspended(true);
+    connection_.send(message);
+  }
 }
 
 // A write that a member has no space for waits until it has, and lets the others pass.
@@ -427,15 +459,19 @@ bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
   return true;
 }
 
-void Session::send_reply(Request& request, Time now) {
-  BULKHEAD_CHECK(
-      request.reply && outstanding_count_ > 0 && outstanding_bytes_ >= request.get_transfer_size(),
-      "pair {:016x}: request {} is not outstanding", pair_id_, request.id);
-  record_activity(request, now);
+void Session::remove_outstanding(const Request& request, Time now) {
+  BULKHEAD_CHECK(outstanding_count_ > 0 && outstanding_bytes_ >= request.get_transfer_size(),
+                 "pair {:016x}: request {} is not outstanding", pair_id_, request.id);
   --outstanding_count_;
   outstanding_bytes_ -= request.get_transfer_size();
   outstanding_work_size_ -= request.get_work_size();
   flow_->set_demand(outstanding_count_, outstanding_work_size_, now);
+}
+
+void Session::send_reply(Request& request, Time now) {
+  BULKHEAD_CHECK(request.reply, "pair {:016x}: request {} has no reply", pair_id_, request.id);
+  record_activity(request, now);
+  remove_outstanding(request, now);
   pb::ServerMessage message = make_message(request.id);
   *message.mutable_io() = std::move(*request.reply);
   connection_.send(message, std::move(request.data));

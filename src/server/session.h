@@ -84,6 +84,7 @@ class Session {
     // A large write may be sequenced in pieces. The request itself is the last one, and the earlier
     // ones, which cover `split_length` bytes, get no reply.
     bool is_piece = false;
+    bool is_suspended = false;  // See ServerMessage.write_suspended.
     std::uint64_t split_length = 0;
     // The write's own sequence number, or the last uncommitted write that a read may have seen.
     Sequence sequence;
@@ -115,6 +116,8 @@ class Session {
   bool try_sequence_write(Replica& replica, Time now);
   void sort_oversized_writes(const Replica& replica);
   void resume_pinning_writes(Replica& replica);
+  void suspend_pinning_writes();
+  void remove_outstanding(const Request& request, Time now);
   [[nodiscard]] bool may_sequence_write_to(ByteRange range) const;
   [[nodiscard]] bool can_start_read(const Replica& replica, const Request& request) const;
   void start_read(Replica& replica, Request request);
@@ -150,6 +153,7 @@ class Session {
   std::deque<Request> unsequenced_writes_;
   std::deque<Request> oversized_writes_;
   std::deque<Request> pinning_writes_;  // They wait for space for snapshots, and let others pass.
+  bool supports_suspension_ = false;
   std::uint64_t space_generation_ = 0;  // In which all of those were last checked.
   std::deque<Request> sequenced_writes_;
   std::list<Request> unproven_reads_;

@@ -2,6 +2,8 @@
 
 import time
 
+import nbd
+
 from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
 from harness.nbd_client import poll_command
 from harness.placement import disable_optional_copies, limit_placement
@@ -48,6 +50,25 @@ def test_waiting_trim_delays_no_small_write_and_refuses_no_snapshot(start_cluste
     assert not poll_command(handle, trim_cookie, 0)
     cluster.cli.run("snapshot", "delete", "db@one")
     assert poll_command(handle, trim_cookie, 20)
+
+
+def test_waiting_writes_leave_the_window_to_a_write_that_needs_no_space(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    cluster.create_volume("db", 56 * MIB)
+    uri = cluster.attach_volume("db")
+    handle = connect_nbd(uri)
+    write_range(handle, generate_data(32 * MIB))
+    cluster.cli.run("snapshot", "create", "db@one")
+    data = generate_data(32 * MIB, 1)
+    cookies = [handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data[start:start + MIB])),
+                                 start) for start in range(0, len(data), MIB)]
+    while handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+        handle.poll(20)
+    wait_until(lambda: cluster.get_volume("db")["is_waiting_for_snapshot_space"], "writes wait")
+    write_range(connect_nbd(uri), BLOCK, 48 * MIB, timeout_seconds=15)
+    cluster.cli.run("snapshot", "delete", "db@one")
+    assert all(poll_command(handle, cookie, 20) for cookie in cookies)
+    assert read_range(handle, len(data)) == data
 
 
 def test_cached_copy_that_a_clone_pins_is_no_free_space(start_cluster):

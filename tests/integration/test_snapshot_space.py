@@ -2,7 +2,7 @@
 
 import nbd
 
-from harness import MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
 from harness.api import Api
 from harness.nbd_client import poll_command
 
@@ -49,7 +49,8 @@ def test_quota_charges_what_snapshots_hold(cluster):
 
 def test_full_servers_delay_only_the_snapshotted_volume_until_one_is_moved(start_cluster):
     cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
-    for name, size in (("db", 24 * MIB), ("neighbor", 32 * MIB)):
+    # Writes of 1 MiB stop at 1.75 MiB unreserved, which is below the 3% that snapshots need.
+    for name, size in (("db", 24 * MIB), ("neighbor", 32 * MIB + 256 * KIB)):
         cluster.cli.run("volume", "create", name, "--zone", "a", "--size", size, "--tenant", name)
     volume_ids = {volume["name"]: volume["id"]
                   for volume in cluster.cli.run("volume", "list")["volumes"]}
