@@ -110,6 +110,16 @@ bool finish_snapshot_operations(pb::VolumeRecord& record, const SnapshotTable& t
   return true;
 }
 
+// Null if there is none. The lists are in the order of their ids, except after a loss of etcd.
+template <typename Element>
+const Element* find_by_snapshot_id(const google::protobuf::RepeatedPtrField<Element>& elements,
+                                   std::uint64_t id) {
+  auto found = std::ranges::lower_bound(elements, id, {}, &Element::snapshot_id);
+  if (found == elements.end() || found->snapshot_id() != id)
+    found = std::ranges::find(elements, id, &Element::snapshot_id);
+  return found != elements.end() ? &*found : nullptr;
+}
+
 std::uint32_t count_cut_copies(const ZoneState& zone, const pb::VolumeRecord& record,
                                const pb::SnapshotPlan::Entry& entry, bool includes_damaged) {
   std::uint32_t count = 0;
@@ -125,6 +135,35 @@ std::uint32_t count_cut_copies(const ZoneState& zone, const pb::VolumeRecord& re
     }
   }
   return count;
+}
+
+// It visits each segment once, because the reports of a large volume exceed the processor's cache.
+std::vector<std::uint32_t> count_copies_of_entries(
+    const ZoneState& zone, const pb::VolumeRecord& volume,
+    const std::vector<const pb::SnapshotPlan::Entry*>& entries, bool includes_damaged) {
+  std::vector<std::uint32_t> counts;
+  std::vector<std::uint64_t> segment_counts;
+  for (const auto* entry : entries) {
+    counts.push_back(
+        volume.has_layout() ? 2 : count_cut_copies(zone, volume, *entry, includes_damaged));
+    segment_counts.push_back(
+        volume.has_layout() ? count_segments(volume.layout(), entry->label().volume_size_bytes())
+                            : 0);
+  }
+  const std::uint64_t segment_count = entries.empty() ? 0 : std::ranges::max(segment_counts);
+  for (std::uint64_t segment_index = 0; segment_index < segment_count; ++segment_index) {
+    const pb::VolumeRecord* segment = zone.volumes.find(get_owner_id(volume) + segment_index);
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      if (segment_index >= segment_counts[index] || counts[index] == 0) continue;
+      const auto* part =
+          segment != nullptr ? find_snapshot(*segment, entries[index]->snapshot_id()) : nullptr;
+      counts[index] =
+          part == nullptr
+              ? 0
+              : std::min(counts[index], count_cut_copies(zone, *segment, *part, includes_damaged));
+    }
+  }
+  return counts;
 }
 
 // Of a clone of `source`.
@@ -173,8 +212,8 @@ std::array<const pb::SnapshotReport*, 2> get_member_reports(const SnapshotTable&
 }
 
 const pb::HeldSnapshot& get_held_snapshot(const pb::SnapshotReport& report, std::uint64_t id) {
-  const auto found = std::ranges::find(report.snapshots(), id, &pb::HeldSnapshot::snapshot_id);
-  return found != report.snapshots().end() ? *found : pb::HeldSnapshot::default_instance();
+  const pb::HeldSnapshot* found = find_by_snapshot_id(report.snapshots(), id);
+  return found != nullptr ? *found : pb::HeldSnapshot::default_instance();
 }
 
 std::uint64_t get_pending_snapshot_id(const pb::VolumeRecord& record) {
@@ -230,23 +269,12 @@ void add_snapshot_entry(pb::VolumeRecord& record, std::uint64_t id, std::uint64_
 }
 
 const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record, std::uint64_t id) {
-  const auto& entries = record.snapshots().entries();
-  const auto found = std::ranges::find(entries, id, &pb::SnapshotPlan::Entry::snapshot_id);
-  return found != entries.end() ? &*found : nullptr;
+  return find_by_snapshot_id(record.snapshots().entries(), id);
 }
 
 std::uint32_t count_snapshot_copies(const ZoneState& zone, const pb::VolumeRecord& volume,
                                     const pb::SnapshotPlan::Entry& entry, bool includes_damaged) {
-  if (!volume.has_layout()) return count_cut_copies(zone, volume, entry, includes_damaged);
-  std::uint32_t count = 2;
-  for (std::uint64_t index = 0;
-       index < count_segments(volume.layout(), entry.label().volume_size_bytes()); ++index) {
-    const pb::VolumeRecord* segment = zone.volumes.find(get_owner_id(volume) + index);
-    const auto* part = segment != nullptr ? find_snapshot(*segment, entry.snapshot_id()) : nullptr;
-    if (part == nullptr) return 0;
-    count = std::min(count, count_cut_copies(zone, *segment, *part, includes_damaged));
-  }
-  return count;
+  return count_copies_of_entries(zone, volume, {&entry}, includes_damaged).front();
 }
 
 const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record,
@@ -335,12 +363,15 @@ pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,
 
 pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record) {
   pb::SnapshotList list;
+  const auto& entries = record.snapshots().entries();
+  const std::vector<std::uint32_t> copy_counts = count_copies_of_entries(
+      zone, record, {entries.data(), entries.data() + entries.size()}, /*includes_damaged=*/false);
   for (const pb::SnapshotPlan::Entry& entry : record.snapshots().entries()) {
     pb::SnapshotList::Snapshot& snapshot = *list.add_snapshots();
     snapshot.set_snapshot_id(entry.snapshot_id());
     snapshot.set_cut_id(entry.cut_id());
     *snapshot.mutable_label() = entry.label();
-    snapshot.set_copy_count(count_snapshot_copies(zone, record, entry));
+    snapshot.set_copy_count(copy_counts[list.snapshots_size() - 1]);
   }
   if (const std::uint64_t id = get_pending_snapshot_id(record); id != 0) {
     pb::SnapshotList::Snapshot& snapshot = *list.add_snapshots();
