@@ -2,6 +2,7 @@
 #include "cli/output.h"
 #include "common/units.h"
 #include "common/volume_id.h"
+#include "replication/replica_record.h"
 #include "server/server_config.h"
 #include "storage/device/disk_erasure.h"
 
@@ -107,7 +108,7 @@ Status run_disk_show(const Arguments& arguments) {
 
 Status run_disk_erase(const Arguments& arguments) {
   const std::string path = arguments.get_text("PATH");
-  BULKHEAD_RETURN_IF_ERROR(erase_disk(path, arguments.has("--force")));
+  BULKHEAD_RETURN_IF_ERROR(erase_disk(path, arguments.has("--force"), is_disposable_replica));
   return print_result(arguments, {{"path", path}}, fmt::format("Erased {}.", path));
 }
 

@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
+#include "replication/disposal.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -38,6 +39,20 @@ std::string encode_record(const pb::ReplicaRecord& record) {
   BULKHEAD_CHECK(bytes.size() <= kLimit, "pair {:016x}: the record has {} bytes; the limit is {}",
                  record.config().volume_id(), bytes.size(), kLimit);
   return bytes;
+}
+
+bool is_disposable_replica(const std::string& encoded_record) {
+  pb::ReplicaRecord record;
+  if (!record.ParseFromString(encoded_record) || !record.is_candidate() ||
+      record.completed_epoch() != 0) {
+    return false;
+  }
+  DisposalFacts facts;
+  facts.kind = DisposalFacts::Kind::kIncompleteCandidate;
+  facts.cause = DisposalFacts::Cause::kEviction;
+  facts.is_unused_copy = record.is_unused_copy();
+  facts.has_needed_snapshots = record.has_needed_snapshots();
+  return decide_disposal(facts) == Disposal::kDelete;
 }
 
 }  // namespace bulkhead

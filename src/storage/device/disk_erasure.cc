@@ -18,7 +18,8 @@ bool is_empty_file(const std::filesystem::path& path) {
   return std::filesystem::file_size(path, ignored) == 0;
 }
 
-Result<DiskContent> read_content(const std::shared_ptr<const DiskFile>& file) {
+Result<DiskContent> read_content(const std::shared_ptr<const DiskFile>& file,
+                                 const ReplicaFilter& is_omitted = {}) {
   BULKHEAD_ASSIGN_OR_RETURN(label, read_disk_label(*file));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
   DiskContent content{.label = label};
@@ -34,15 +35,18 @@ Result<DiskContent> read_content(const std::shared_ptr<const DiskFile>& file) {
       Store::open(*loop, *disk, {.is_read_only = true}, completion);
     });
     content.first_error.Update(store.status());
-    if (store.ok()) {
-      std::ranges::copy((*store)->list_replicas(), std::back_inserter(content.pair_ids));
+    if (!store.ok()) continue;
+    for (const PairId id : (*store)->list_replicas()) {
+      if (!is_omitted || !is_omitted((*store)->find_replica(id)->metadata))
+        content.pair_ids.push_back(id);
     }
   }
   return content;
 }
 
-Status check_no_copy_is_lost(const std::shared_ptr<const DiskFile>& file) {
-  const Result<DiskContent> content = read_content(file);
+Status check_no_copy_is_lost(const std::shared_ptr<const DiskFile>& file,
+                             const ReplicaFilter& is_disposable) {
+  const Result<DiskContent> content = read_content(file, is_disposable);
   const Status error = content.ok() ? content->first_error : content.status();
   if (!error.ok()) {
     return make_error(StatusCode::kFailedPrecondition,
@@ -84,10 +88,11 @@ Result<DiskContent> inspect_disk(const std::filesystem::path& path) {
   return read_content(file);
 }
 
-Status erase_disk(const std::filesystem::path& path, bool is_forced) {
+Status erase_disk(const std::filesystem::path& path, bool is_forced,
+                  const ReplicaFilter& is_disposable) {
   if (is_empty_file(path)) return {};
   BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = path}));
-  if (!is_forced) BULKHEAD_RETURN_IF_ERROR(check_no_copy_is_lost(file));
+  if (!is_forced) BULKHEAD_RETURN_IF_ERROR(check_no_copy_is_lost(file, is_disposable));
   if (file->is_device) return erase_device(*file);
   if (::ftruncate(file->descriptor.get(), 0) == 0) return flush_disk(*file);
   return make_system_error(errno, "cannot truncate {}", path.string());
