@@ -111,6 +111,7 @@ Status DiskSupervisor::start_shards(Slot& slot, const ServerDisk& disk) {
     BULKHEAD_ASSIGN_OR_RETURN(options,
                               derive_node_options(slot.first_shard_index + slot.threads.size()));
     options.pool = pool;
+    if (disk.label.is_zone_forced) options.forced_zone_identity = disk.label.zone;
     if (pool) options.pool_node_ids = slot.node_ids;
     BULKHEAD_ASSIGN_OR_RETURN(io, daemon_.create_io_context());
     ShardThread::Handlers handlers{

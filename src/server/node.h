@@ -16,6 +16,7 @@
 #include "replication/former_member_poller.h"
 #include "replication/pair_manager.h"
 #include "replication/replicator.h"
+#include "security/zone_identity.h"
 #include "server/client_service.h"
 #include "server/controller_session.h"
 #include "server/io_dispatcher.h"
@@ -30,6 +31,8 @@ namespace bulkhead {
 
 struct NodeOptions {
   std::string zone;
+  // Replaces the identity that the node has stored. See DiskLabel::is_zone_forced.
+  std::optional<ZoneIdentity> forced_zone_identity;
   std::string server_name;
   std::uint32_t shard_index = 0;
   std::vector<NodeId> server_node_ids;  // Of all shards that the server runs.

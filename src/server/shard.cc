@@ -10,6 +10,16 @@ constexpr double kMaxFillBytesPerSecond = 4e9;
 constexpr Duration kMinFileSystemPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxFileSystemPollInterval = std::chrono::seconds(5);
 
+// Leaves a malformed state to the node, which refuses it.
+void replace_zone_identity(Store& store, const ZoneIdentity& identity) {
+  pb::NodeState state;
+  if (!state.ParseFromString(store.get_node_metadata()) || !state.has_zone_identity()) return;
+  state.mutable_zone_identity()->set_region_id(identity.region_id);
+  state.mutable_zone_identity()->set_zone_id(identity.zone_id);
+  if (std::string bytes = state.SerializeAsString(); bytes != store.get_node_metadata())
+    store.set_node_metadata(std::move(bytes));
+}
+
 }  // namespace
 
 Shard::Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capacity,
@@ -30,6 +40,8 @@ Shard::Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capac
                options = std::move(options)](Result<std::unique_ptr<Store>> store) mutable {
                 if (!store.ok()) return on_failure_(store.status());
                 store_ = *std::move(store);
+                if (options.forced_zone_identity)
+                  replace_zone_identity(*store_, *options.forced_zone_identity);
                 node_ = std::make_unique<Node>(runtime, network, *store_, std::move(options),
                                                [this] { return disk_.check_slowness(); });
                 if (const Status status = node_->start(); !status.ok()) return on_failure_(status);

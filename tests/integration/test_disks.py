@@ -8,6 +8,7 @@ import pytest
 
 from harness import (MIB, REPOSITORY_ROOT, Cli, connect_nbd, generate_data, read_range, wait_until,
                      write_range)
+from harness.etcd_loss import accept_rebuild, lose_etcd, restore_etcd
 
 OPTIONS = {"servers_per_zone": 2, "server_capacity": "64MiB"}
 DATA = generate_data(MIB)
@@ -74,16 +75,8 @@ def test_drained_disk_is_erased_and_formatted_with_fewer_shards(start_cluster):
     _, uri = write_volume(cluster)
     server = cluster.get_process(cluster.get_volume("db")["primary"])
     cluster.cli.run("server", "drain", server.name, "--zone", "a")
-
-    def try_erase():
-        """The server deletes its replica shortly after the drain has returned."""
-        cluster.stop_processes(server.name)
-        if Cli().try_run("disk", "erase", get_disk_path(server)).returncode == 0:
-            return True
-        cluster.start()
-        return False
-
-    wait_until(try_erase, "the drained disk is erased", 60)
+    cluster.stop_processes(server.name)
+    Cli().run("disk", "erase", get_disk_path(server))
     assert "is not formatted" in get_start_error(cluster, server)
     server.config_path.write_text(
         server.config_path.read_text().replace("shard_count = 2", "shard_count = 1"))
@@ -97,6 +90,28 @@ def test_drained_disk_is_erased_and_formatted_with_fewer_shards(start_cluster):
 
     wait_until(is_up_with_one_shard, f"{server.name} is up with one shard", 60)
     assert read_range(connect_nbd(uri), MIB) == DATA
+
+
+def test_forced_relabel_serves_the_volumes_after_a_loss_of_the_pki(start_cluster):
+    cluster = start_cluster(shards=2, **OPTIONS)
+    write_volume(cluster)
+    cluster.cli.run("volume", "detach", "db")
+    names = [process.name for process in cluster.list_processes()]
+    cluster.stop()
+    for name in ("pki", "config"):
+        shutil.rmtree(cluster.directory / name)
+    (cluster.directory / "client.toml").unlink()
+    assert "belongs to zone" in Cli().run_failing("dev", "up", "--dir", cluster.directory)
+    cluster.stop()
+    for server in cluster.list_processes("server"):
+        Cli().run_failing("disk", "relabel", "--config", server.config_path)
+        Cli().run("disk", "relabel", "--force", "--config", server.config_path)
+    cluster.start_processes(*names)
+    lose_etcd(cluster)
+    restore_etcd(cluster, None)
+    accept_rebuild(cluster)
+    cluster.wait_for_health("db")
+    assert read_range(connect_nbd(cluster.attach_volume("db")), MIB) == DATA
 
 
 def test_released_disk_gets_no_label_from_a_zone_that_has_not_accepted_it(start_cluster, tmp_path):

@@ -37,6 +37,7 @@ struct LabelCopy {
   std::uint64_t shard_count = 0;  // 0 if the label is unfinished.
   std::array<char, 64> zone_name{};
   std::array<std::uint64_t, kMaxShardCount> node_ids{};
+  std::uint64_t is_zone_forced = 0;
 };
 
 storage::Checksum compute_copy_checksum(std::string block) {
@@ -48,7 +49,8 @@ Buffer encode_copy(const DiskLabel& label) {
   LabelCopy copy{.disk_id = label.disk_id,
                  .zone = label.zone,
                  .region_size = label.region_size,
-                 .shard_count = label.node_ids.size()};
+                 .shard_count = label.node_ids.size(),
+                 .is_zone_forced = label.is_zone_forced ? 1U : 0U};
   BULKHEAD_CHECK(copy.shard_count <= kMaxShardCount, "shard_count={}", copy.shard_count);
   label.zone_name.copy(copy.zone_name.data(), copy.zone_name.size());
   std::ranges::copy(label.node_ids, copy.node_ids.begin());
@@ -92,7 +94,8 @@ Result<DiskLabel> convert_copy(const DiskFile& file, const LabelCopy& copy) {
                    .zone = copy.zone,
                    .zone_name = {copy.zone_name.begin(), std::ranges::find(copy.zone_name, '\0')},
                    .region_size = copy.region_size,
-                   .node_ids = {copy.node_ids.begin(), copy.node_ids.begin() + copy.shard_count}};
+                   .node_ids = {copy.node_ids.begin(), copy.node_ids.begin() + copy.shard_count},
+                   .is_zone_forced = copy.is_zone_forced != 0};
 }
 
 // For a disk without a valid copy.

@@ -272,6 +272,7 @@ Result<DiskLabel> relabel_disk(const DiskSpec& spec, bool is_forced) {
     return make_unformatted_error(spec, "is not formatted");
   }
   DiskLabel label = create_label(spec, compute_region_size(*file, spec.shard_count));
+  label.is_zone_forced = is_forced || old_label.is_zone_forced;
   if (old_label.state == LabelState::kInitialized) {
     if (!is_forced) BULKHEAD_RETURN_IF_ERROR(check_zone(spec, old_label));
     label.disk_id = old_label.disk_id;
