@@ -132,7 +132,18 @@ void AdminServer::handle_frame(std::uint64_t client_id, const Frame& frame) {
   }
   auto call = std::make_shared<const AdminCall>(*this, client_id, std::move(request),
                                                 now + std::chrono::milliseconds(timeout_ms));
-  status.ok() ? handlers_.on_call(std::move(call)) : call->send_reply(status);
+  if (!status.ok()) return call->send_reply(status);
+  scheduler_.submit_call(call->get_request().tenant(),
+                         [this, call]() mutable { run_call(std::move(call)); });
+}
+
+// The call may have waited.
+void AdminServer::run_call(AdminCallPointer call) {
+  if (call->is_abandoned()) return;
+  if (handlers_.is_leader()) return handlers_.on_call(std::move(call));
+  pb::ControllerReply reply;
+  reply.set_is_not_leader(true);
+  call->send_reply(std::move(reply));
 }
 
 void AdminServer::send_reply(Client& client, const pb::ControllerRequest& request,

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "controller/call_scheduler.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "protocol/admin.pb.h"
@@ -68,6 +69,7 @@ class AdminServer {
 
   void watch_idleness(std::uint64_t client_id);
   void handle_frame(std::uint64_t client_id, const Frame& frame);
+  void run_call(AdminCallPointer call);
   void send_reply(Client& client, const pb::ControllerRequest& request, pb::ControllerReply reply);
   std::size_t& get_call_count(const pb::ControllerRequest& request);
 
@@ -78,6 +80,7 @@ class AdminServer {
   std::size_t create_count_ = 0;
   std::size_t other_call_count_ = 0;
   std::uint64_t shed_count_ = 0;
+  CallScheduler scheduler_{runtime_};  // Last, because its calls refer to the counts.
 };
 
 }  // namespace bulkhead
