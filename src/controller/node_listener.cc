@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/fragmenting_connection.h"
+
 namespace bulkhead {
 namespace {
 
@@ -23,7 +25,9 @@ bool is_valid_description(const pb::NodeDescription& description) {
 void NodeListener::accept(std::unique_ptr<Connection> connection) {
   const std::uint64_t id = ++last_client_id_;
   Client& client = clients_.try_emplace(id, runtime_).first->second;
-  client.connection = std::move(connection);
+  client.connection = std::make_unique<FragmentingConnection>(std::move(connection), [this] {
+    if (handlers_ && handlers_->on_fragment) handlers_->on_fragment();
+  });
   client.connection->set_handlers(
       {.on_frame = [this, id](const Frame& frame) { handle_frame(id, frame); },
        .on_closed = [this, id](const Status&) { close_client(id); }});

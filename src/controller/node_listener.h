@@ -24,6 +24,7 @@ class NodeListener {
     absl::AnyInvocable<void(NodeId, const pb::NodeToController&)> on_message;
     // See Connection::has_peer_exited().
     absl::AnyInvocable<void(NodeId, bool has_exited)> on_closed;
+    Callback on_fragment;  // A part of a large message has arrived. May be empty.
   };
 
   // For the placement sessions inside the nodes' sessions.

@@ -109,7 +109,11 @@ void ZoneRebuilder::collect_reports() {
                                                  choose_unidentified_disk_policy(zone_)),
                    .on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
                    .on_message = [](NodeId, const pb::NodeToController&) {},
-                   .on_closed = [](NodeId, bool) {}});
+                   .on_closed = [](NodeId, bool) {},
+                   .on_fragment =
+                       [this] {
+                         if (phase_ == Phase::kCollecting) wait_for_reports();
+                       }});
 }
 
 void ZoneRebuilder::wait_for_reports() {

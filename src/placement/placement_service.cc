@@ -4,6 +4,7 @@
 
 #include "coordination/shared_keys.h"
 #include "placement/leader.h"
+#include "protocol/fragmenting_connection.h"
 
 namespace bulkhead {
 namespace {
@@ -68,6 +69,7 @@ void PlacementService::accept_connection(std::unique_ptr<Connection> connection)
   const bool is_in_zone = peer.zone == options_.zone;
   if (peer.role == Role::kServer && is_in_zone) {
     const std::uint64_t id = ++last_spare_id_;
+    connection = std::make_unique<FragmentingConnection>(std::move(connection));
     connection->set_handlers(
         {.on_frame = [this, id](const Frame& frame) { handle_spare_frame(id, frame); },
          .on_closed = [this, id](const Status&) { spare_connections_.erase(id); }});

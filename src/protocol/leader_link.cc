@@ -1,6 +1,7 @@
 #include "protocol/leader_link.h"
 
 #include "common/check.h"
+#include "protocol/fragmenting_connection.h"
 
 namespace bulkhead {
 namespace {
@@ -47,13 +48,19 @@ void LeaderLink::connect() {
 void LeaderLink::open_connection(std::size_t address_index) {
   std::unique_ptr<Connection>& connection = connections_[address_index];
   if (connection) return;
-  connection = network_.connect({.address = options_.addresses[address_index],
-                                 .role = options_.role,
-                                 .zone = options_.zone,
-                                 .timeout = std::chrono::milliseconds(500)});
   const auto is_current = [this, address_index] {
     return is_connected_ && address_index == address_index_;
   };
+  connection = std::make_unique<FragmentingConnection>(
+      network_.connect({.address = options_.addresses[address_index],
+                        .role = options_.role,
+                        .zone = options_.zone,
+                        .timeout = std::chrono::milliseconds(500)}),
+      [this, is_current] {
+        if (!is_current() || !silence_timer_.is_pending()) return;
+        silence_timer_.stop();
+        expect_frame();
+      });
   connection->set_handlers({.on_frame =
                                 [this, &connection, is_current](Frame frame) {
                                   if (!is_current()) return connection.reset();
