@@ -26,6 +26,7 @@ struct CallTicket {
   std::string tenant;
   CallPriority priority = CallPriority::kNormal;
   Time deadline;
+  bool is_operator = false;
 };
 
 enum class Admission { kStart, kProbe, kCircuitOpen, kQueueFull, kQueueTimeout };

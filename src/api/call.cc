@@ -98,7 +98,7 @@ Result<pb::ControllerRequest> RoutedCall::make_tenant_request() const {
 }
 
 CallTicket RoutedCall::make_ticket(CallPriority priority) const {
-  return {claims.tenant, priority, deadline};
+  return {claims.tenant, priority, deadline, claims.is_operator};
 }
 
 CallTicket RoutedCall::make_short_ticket() const {

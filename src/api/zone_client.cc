@@ -55,6 +55,7 @@ void ZoneClient::call_controller(pb::ControllerRequest request, const CallTicket
 
 void ZoneClient::call_placement(pb::PlacementRequest request, const CallTicket& ticket,
                                 PlacementClient::Completion completion) {
+  if (!ticket.is_operator) request.set_tenant(ticket.tenant);
   call_lane(recovery_lane_, std::move(request), ticket, std::move(completion));
 }
 

@@ -12,9 +12,6 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr std::size_t kMaxDeferredRequestCount = 4096;
-// A status call costs one token, one more for every ten entries and servers, and one for every
-// hundred replicas of a forecast.
-constexpr double kStatusTokensPerSecond = 10000;
 constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
 
 // A rack's mode becomes one call for each of its servers.
@@ -60,7 +57,6 @@ Leader::Leader(Runtime& runtime, const Network& network, Etcd& etcd, LeaderElect
       retry_timer_(runtime),
       totals_timer_(runtime),
       survey_timer_(runtime) {
-  status_bucket_.set_rate(kStatusTokensPerSecond, kStatusTokensPerSecond / 4, elected_at_);
   save_totals();
 }
 
@@ -89,6 +85,7 @@ Status Leader::apply_record(const pb::PlacementRecord& record) {
 
 void Leader::save_totals() {
   totals_timer_.start(2 * kReportInterval, [this] { save_totals(); });
+  status_limiter_.remove_idle_tenants(runtime_.get_time());
   if (store_.is_busy() || scheduler_.get_totals() == saved_totals_) return;
   store_.update_record(
       [totals = scheduler_.get_totals()](pb::PlacementRecord& record) {
@@ -205,9 +202,11 @@ void Leader::retry_deferred_requests() {
   }
 }
 
+// A status call costs one token, one more for every ten entries and servers, and one for every
+// hundred replicas of a forecast.
 void Leader::serve_status_request(CallerId caller_id, const pb::PlacementRequest& request) {
   const Time now = runtime_.get_time();
-  if (status_bucket_.get_delay(now) > Duration::zero()) {
+  if (!status_limiter_.is_allowed(request.tenant(), now)) {
     return send_reply(caller_id, request.request_id(),
                       absl::UnavailableError("too many status requests; retry in 1 second"));
   }
@@ -225,7 +224,8 @@ void Leader::serve_status_request(CallerId caller_id, const pb::PlacementRequest
   const pb::RecoveryStatus& status = reply.recovery_status();
   const auto replica_count =
       static_cast<double>(reporter_.take_forecast_cost() + reply.stop_forecast().pair_count());
-  status_bucket_.consume(
+  status_limiter_.charge_request(
+      request.tenant(),
       1 + (status.entries_size() + status.servers_size()) / 10.0 + replica_count / 100, now);
   send_reply(caller_id, request.request_id(), error, std::move(reply));
 }

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "common/token_bucket.h"
 #include "placement/node_sessions.h"
 #include "placement/record_store.h"
+#include "placement/status_limiter.h"
 #include "placement/status_reporter.h"
 
 namespace bulkhead::placement {
@@ -72,7 +72,7 @@ class Leader {
   std::map<CallerId, std::unique_ptr<Connection>> callers_;
   CallerId last_caller_id_ = 0;
   std::vector<DeferredRequest> deferred_requests_;
-  TokenBucket status_bucket_;
+  StatusLimiter status_limiter_;
   Timer retry_timer_;
   Timer totals_timer_;
   Timer survey_timer_;

@@ -368,5 +368,44 @@ TEST_F(PlacementServiceTest, ReportedFreeSpaceIgnoresReservations) {
   EXPECT_EQ(reserved_bytes, 20 * kGiB);
 }
 
+TEST_F(PlacementServiceTest, StatusRequestsOfOneTenantRefuseNoOtherCaller) {
+  start_zone();
+  pb::PlacementRequest request;
+  request.mutable_get_recovery_status();
+  request.set_tenant("busy");
+  int refusal_count = 0;
+  for (int index = 0; index < 3000; ++index) {
+    api_.client.call(request, seconds(1), [&](const Result<pb::PlacementReply>& reply) {
+      refusal_count += reply.ok() ? 0 : 1;
+    });
+  }
+  int success_count = 0;
+  for (const char* tenant : {"", "other"}) {
+    request.set_tenant(tenant);
+    api_.client.call(request, seconds(1), [&](const Result<pb::PlacementReply>& reply) {
+      success_count += reply.ok() ? 1 : 0;
+    });
+  }
+  world_.run_for(seconds(2));
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_EQ(success_count, 2);
+}
+
+TEST_F(PlacementServiceTest, ReportAboveTheSizeOfAFrameIsApplied) {
+  start_zone();
+  pb::Inventory& inventory = *nodes_[0].get_report().mutable_inventory();
+  for (std::uint64_t id = 100; id < 120; ++id) {
+    pb::ReplicaReport& replica = *inventory.add_replicas();
+    replica.set_volume_id(id);
+    replica.set_tenant(std::string(kMiB, 't'));
+  }
+  nodes_[0].disconnect_reasons.clear();
+  nodes_[0].add_waiting_writer(PairId(1), kGiB);
+  nodes_[0].get_report().clear_inventory();
+  world_.run_for(seconds(2));
+  EXPECT_GT(nodes_[0].get_rate(), 0);
+  EXPECT_THAT(nodes_[0].disconnect_reasons, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace bulkhead
