@@ -6,7 +6,6 @@
 #include "coordination/feature_level_monitor.h"
 #include "coordination/prefix_reader.h"
 #include "protocol/segment_layout.h"
-#include "protocol/volume_attributes.h"
 
 namespace bulkhead::sim {
 
@@ -50,23 +49,21 @@ bool EtcdRestorer::replace_etcd(const Backup& backup) {
   return true;
 }
 
-// Idempotency keys, the witness of a later rollback, and calls that no server has stored are lost.
+// Idempotency keys, the witness of a later rollback, and a blank volume that no member has stored
+// are lost.
 bool EtcdRestorer::can_rebuild(const Backup& backup) const {
   return backup.rollback_count == victim_.get_rollback_count() &&
          workload_.pending_call_count == 0 &&
          std::ranges::all_of(zone_.get_volumes(), [this](const auto& entry) {
-           return is_last_call_stored(entry.second);
+           return is_created_and_resized(entry.second);
          });
 }
 
-bool EtcdRestorer::is_last_call_stored(const Zone::RecordHistory& history) const {
+bool EtcdRestorer::is_created_and_resized(const Zone::RecordHistory& history) const {
   const pb::VolumeRecord& latest = history.back();
   if (latest.is_deleted()) return true;
   const auto first = std::ranges::find_if(history, [&](const pb::VolumeRecord& record) {
-    return record.attachment_number() == latest.attachment_number() &&
-           record.attachment().has_peer() == latest.attachment().has_peer() &&
-           is_soft_deleted(record) == is_soft_deleted(latest) && record.name() == latest.name() &&
-           get_volume_size(record) == get_volume_size(latest);
+    return get_volume_size(record) == get_volume_size(latest);
   });
   return std::ranges::any_of(zone_.get_members(latest), [&](const ServerHost* server) {
     Node* node = server != &victim_ ? server->get_node() : nullptr;
@@ -88,6 +85,7 @@ void EtcdRestorer::decide_rebuild() {
     pb::VolumeRecord record;
     if (!record.ParseFromString(entry.value) || !record.is_unconfirmed()) continue;
     const VolumeId id = get_owner_id(record);
+    check_revival(id);
     return send_decision(zone_.was_deleted_before_restore(id) ? pb::ControlRebuild::DISCARD
                                                               : pb::ControlRebuild::ACCEPT,
                          id);
@@ -120,9 +118,15 @@ void EtcdRestorer::send_decision(pb::ControlRebuild::Action action, VolumeId id)
                                      [this](const auto&) { --workload_.pending_call_count; });
 }
 
+void EtcdRestorer::check_revival(VolumeId id) {
+  if (workload_.purged_volume_ids.contains(id))
+    workload_.verdict.report("revived_volume", "volume {} was purged", id);
+}
+
 // Each call commits a record, which leads to the next call.
 void EtcdRestorer::delete_volume(const pb::VolumeRecord& record) {
   if (get_segment_index(record) != 0) return;
+  check_revival(VolumeId(record.volume_id()));
   pb::ControllerRequest request;
   request.set_tenant(record.tenant());
   request.mutable_volume()->set_volume_id(record.volume_id());

@@ -8,7 +8,7 @@
 namespace bulkhead::sim {
 
 // Loses the zone's etcd and follows docs/etcd-recovery.md: it restores a backup, decides what the
-// rebuild leaves in doubt, and deletes again the volumes whose deletion no server had stored.
+// rebuild leaves in doubt, and deletes again the volumes whose purge had not returned.
 class EtcdRestorer {
  public:
   EtcdRestorer(Workload& workload, const ServerHost& victim);
@@ -29,10 +29,11 @@ class EtcdRestorer {
 
   bool replace_etcd(const Backup& backup);
   [[nodiscard]] bool can_rebuild(const Backup& backup) const;
-  [[nodiscard]] bool is_last_call_stored(const Zone::RecordHistory& history) const;
+  [[nodiscard]] bool is_created_and_resized(const Zone::RecordHistory& history) const;
   void decide_rebuild();
   [[nodiscard]] bool have_all_servers_reported() const;
   void send_decision(pb::ControlRebuild::Action action, VolumeId id);
+  void check_revival(VolumeId id);
   void delete_volume(const pb::VolumeRecord& record);
 
   Workload& workload_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/etcd_keys.h"
 #include "protocol/placement.pb.h"
 #include "protocol/segment_layout.h"
 
@@ -17,8 +18,13 @@ constexpr Duration kTenantPollInterval = 50ms;
 
 // Whether the tenant can repeat the call safely after etcd has lost its idempotency key.
 bool is_repeatable(const pb::ControllerRequest& request) {
-  return request.has_change_snapshot() &&
-         request.change_snapshot().action() != pb::ChangeSnapshot::DELETE;
+  return !request.has_create_volume() && !request.has_update_volume();
+}
+
+// Whether a repetition without its idempotency key gets `status` because the first call succeeded.
+bool has_taken_effect(const pb::ControllerRequest& request, const Status& status) {
+  return (request.has_delete_volume() && absl::IsNotFound(status)) ||
+         (request.has_undelete_volume() && absl::IsFailedPrecondition(status));
 }
 
 }  // namespace
@@ -38,10 +44,44 @@ Tenant::Tenant(Workload& workload, std::string name)
         frame.frame.parse_into(reply) &&
         static_cast<StatusCode>(reply.error().code()) == StatusCode::kResourceExhausted;
   });
+  workload.zone.add_record_observer(std::bind_front(&Tenant::handle_record, this));
   workload.agent_restarters.emplace_back([this] {
     if (pending_action_.empty()) reopen_volume();
   });
   create_volume();
+}
+
+void Tenant::handle_record(const Zone::RecordHistory& history) {
+  const pb::VolumeRecord& record = history.back();
+  if (record.volume_id() != volume_id_ || record.is_deleted() || history.size() < 2) return;
+  for (const pb::SnapshotPlan::Entry& entry : record.snapshots().entries()) {
+    if (!deleted_snapshot_ids_.contains({volume_id_, entry.snapshot_id()})) continue;
+    workload_.verdict.report("revived_snapshot", "volume {}: snapshot {} was deleted", volume_id_,
+                             entry.snapshot_id());
+  }
+  // A rebuild may end an attachment only if a member has lost its disk.
+  const bool is_ended = record.attachment_secret().empty() &&
+                        record.forced_detach_number() == record.attachment_number() &&
+                        !history[history.size() - 2].attachment_secret().empty();
+  if (!is_ended || workload_.zone.get_etcd().read_range({kRebuildKey})->entries.empty() ||
+      std::ranges::none_of(workload_.zone.get_members(record), &ServerHost::is_damaged)) {
+    return;
+  }
+  has_rebuild_ended_attachment_ = true;
+  if (guest_) guest_->expect_end();
+  if (destination_guest_) destination_guest_->expect_end();
+}
+
+void Tenant::replace_attachment() {
+  has_rebuild_ended_attachment_ = false;
+  pb::ControllerRequest request;
+  request.mutable_detach_volume()->set_is_forced(true);
+  call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
+    contexts_.back().min_attachment_number = reply->volume().config().attachment_number();
+    guest_.reset();
+    destination_guest_.reset();
+    attach_volume();
+  });
 }
 
 void Tenant::begin_drain() {
@@ -51,7 +91,8 @@ void Tenant::begin_drain() {
 }
 
 bool Tenant::is_drained() const {
-  return pending_action_.empty() && guest_ && guest_->get_pending_count() == 0 &&
+  return pending_action_.empty() && !has_rebuild_ended_attachment_ && guest_ &&
+         guest_->get_pending_count() == 0 &&
          std::ranges::none_of(former_guests_, &Guest::get_pending_count);
 }
 
@@ -187,7 +228,11 @@ void Tenant::schedule_action() {
 }
 
 void Tenant::run_action() {
-  if (is_draining_) return;
+  if (has_rebuild_ended_attachment_) return replace_attachment();
+  if (is_draining_) {
+    workload_.world.schedule(1s, [this] { run_action(); });
+    return;
+  }
   const TenantProfile& profile = workload_.tenant_profile;
   if (profile.snapshot_probability > 0 && random_.draw_chance(profile.snapshot_probability))
     return change_snapshots([this] { schedule_action(); });
@@ -295,7 +340,7 @@ void Tenant::delete_volume() {
   request.mutable_delete_volume()->set_is_restorable(true);
   has_zone_been_full_ = false;
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
-    if (reply->volume().config().is_deleted()) return create_volume();
+    if (!reply.ok() || reply->volume().config().is_deleted()) return create_volume();
     workload_.world.schedule(random_.draw_duration({}, 5s), [this] { undelete_volume(); });
   });
 }
@@ -303,8 +348,9 @@ void Tenant::delete_volume() {
 void Tenant::undelete_volume() {
   pb::ControllerRequest request;
   request.mutable_undelete_volume()->set_new_name(fmt::format("restored-{}", request_count_));
-  call_controller(request,
-                  [this](const auto& reply) { reply.ok() ? attach_volume() : create_volume(); });
+  call_controller(request, [this](const auto& reply) {
+    absl::IsNotFound(reply.status()) ? create_volume() : attach_volume();
+  });
 }
 
 void Tenant::reopen_volume() {
@@ -322,7 +368,7 @@ void Tenant::call_controller(pb::ControllerRequest request, const Continuation& 
   if (!request.has_volume()) request.mutable_volume()->set_volume_id(volume_id_);
   pending_action_ = request.GetDescriptor()->FindFieldByNumber(request.body_case())->name();
   if (!is_repeatable(request)) ++workload_.pending_call_count;
-  send_request(request, continuation);
+  send_request(request, workload_.zone.get_etcd().get_erase_count(), continuation);
   // A late duplicate could create a clone after the tenant has accepted its refusal.
   if (random_.draw_chance(workload_.duplicate_call_probability) &&
       !request.create_volume().has_source_volume())
@@ -360,21 +406,29 @@ void Tenant::send_duplicate(const pb::ControllerRequest& request) {
   });
 }
 
-void Tenant::send_request(const pb::ControllerRequest& request, const Continuation& continuation) {
+void Tenant::send_request(const pb::ControllerRequest& request, std::uint64_t erase_count,
+                          const Continuation& continuation) {
   workload_.zone.get_controller_client().call(
       request, kCallTimeout,
-      [this, request, continuation](const Result<pb::ControllerReply>& reply) {
-        if (reply.ok() || is_refusal_allowed(request, reply.status())) {
+      [this, request, erase_count, continuation](const Result<pb::ControllerReply>& reply) {
+        const bool is_key_lost = erase_count != workload_.zone.get_etcd().get_erase_count();
+        if (reply.ok() || is_refusal_allowed(request, reply.status()) ||
+            (is_key_lost && has_taken_effect(request, reply.status())) ||
+            (has_rebuild_ended_attachment_ && !is_transient(reply.status()))) {
           if (!is_repeatable(request)) --workload_.pending_call_count;
+          if (reply.ok() && reply->volume().config().is_deleted())
+            workload_.purged_volume_ids.emplace(reply->volume().config().volume_id());
+          if (has_rebuild_ended_attachment_) return replace_attachment();
           return continuation(reply);
         }
         if (!is_transient(reply.status())) {
           return workload_.verdict.report("call_failed", "{}: {}", describe_state(),
                                           reply.status().ToString());
         }
-        workload_.world.schedule(random_.draw_duration({}, 500ms), [this, request, continuation] {
-          send_request(request, continuation);
-        });
+        workload_.world.schedule(random_.draw_duration({}, 500ms),
+                                 [this, request, erase_count, continuation] {
+                                   send_request(request, erase_count, continuation);
+                                 });
       });
 }
 

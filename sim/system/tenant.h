@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "sim/system/guest.h"
@@ -44,7 +45,9 @@ struct Workload {
   std::vector<std::function<void()>> agent_restarters;
   IoCounters counters;
   double duplicate_call_probability = 0;
-  std::size_t pending_call_count = 0;  // To the controller. They postpone a loss of etcd.
+  // Calls that rely on their idempotency keys. They postpone a loss of etcd.
+  std::size_t pending_call_count = 0;
+  std::set<VolumeId> purged_volume_ids;  // Their purge has returned success.
 };
 
 // Owns one volume at a time, and takes it through its life cycle, one action after another.
@@ -64,6 +67,9 @@ class Tenant {
  private:
   using Continuation = std::function<void(const Result<pb::ControllerReply>&)>;
 
+  void handle_record(const Zone::RecordHistory& history);
+  // Follows a rebuild that has ended the attachment.
+  void replace_attachment();
   void create_volume();
   void attach_volume();
   void attach_on_second_agent();
@@ -98,7 +104,9 @@ class Tenant {
   [[nodiscard]] bool is_refusal_allowed(const pb::ControllerRequest& request,
                                         const Status& status) const;
   void send_duplicate(const pb::ControllerRequest& request);
-  void send_request(const pb::ControllerRequest& request, const Continuation& continuation);
+  // `erase_count` is etcd's at the first attempt.
+  void send_request(const pb::ControllerRequest& request, std::uint64_t erase_count,
+                    const Continuation& continuation);
   [[nodiscard]] const Zone::RecordHistory& get_history() const;
 
   Workload& workload_;
@@ -116,6 +124,8 @@ class Tenant {
   // Force-detached guests, which keep issuing I/O until they learn of it.
   std::vector<std::unique_ptr<Guest>> former_guests_;
   std::string pending_action_;
+  std::set<std::pair<VolumeId, std::uint64_t>> deleted_snapshot_ids_;
+  bool has_rebuild_ended_attachment_ = false;
   bool is_draining_ = false;
   bool has_zone_been_full_ = false;
 };

@@ -25,7 +25,10 @@ void Tenant::change_snapshots(const std::function<void()>& on_done) {
     const auto& entry = entries[static_cast<int>(random_.draw_between(0, entries.size() - 1))];
     snapshots_.expect_deletion(entry.cut_id());
     return call_controller(make_snapshot_request(pb::ChangeSnapshot::DELETE, entry.label().name()),
-                           [on_done](const auto&) { on_done(); });
+                           [this, id = entry.snapshot_id(), on_done](const auto& reply) {
+                             if (reply.ok()) deleted_snapshot_ids_.emplace(volume_id_, id);
+                             on_done();
+                           });
   }
   const std::string name = fmt::format("snapshot-{}", request_count_);
   snapshots_.begin_snapshot(volume_id_, contexts_.back().model);

@@ -22,7 +22,7 @@ constexpr auto kErrorKinds = std::to_array<ErrorKind>({
     {"revision_mismatch", StatusCode::kAborted,
      "Another caller keeps changing the volume. Repeat the command."},
     {"pending", StatusCode::kUnavailable,
-     "`bulkhead volume show` lists the operation until it has completed."},
+     "The zone completes the change by itself. `bulkhead volume show` lists a pending operation."},
     {"unauthenticated", StatusCode::kUnauthenticated,
      "Set `token` in the client configuration to one from an operator's `bulkhead token issue`."},
     {"permission_denied", StatusCode::kPermissionDenied,

@@ -27,7 +27,7 @@ Status make_unstored_error(const ZoneState& zone, const pb::VolumeRecord& record
       make_error(StatusCode::kUnavailable,
                  "the {} of volume {} is recorded, and could be lost with etcd until {} and {} "
                  "have stored it, or one of them and another server: start them, or force the "
-                 "removal of one that is lost, and repeat the request",
+                 "removal of one that is lost",
                  action, record.name(),
                  zone.nodes.get_server_name(NodeId(record.primary_node_id())),
                  zone.nodes.get_server_name(NodeId(record.mirror_node_id()))),
@@ -64,8 +64,10 @@ void HintManager::store_record(VolumeId id, const char* action, Time deadline,
             return !answers.acknowledged_ids.contains(member_id) &&
                    zone_.nodes.get_node(member_id).liveness != Liveness::kDown;
           });
-      if (!may_progress || runtime_.get_time() >= deadline)
+      if (!may_progress || runtime_.get_time() >= deadline) {
+        unstored_ids_.insert(id);
         return completion(make_unstored_error(zone_, record, action));
+      }
       runtime_.schedule(kHintRetryDelay,
                         scope_.wrap([=, this] { store_record(id, action, deadline, completion); }));
     };
@@ -181,8 +183,20 @@ void HintManager::spread_tombstone(const pb::VolumeRecord& record) {
     nodes_.get_channel(id).push_config(VolumeId(record.volume_id()));
 }
 
+// A caller that repeats a pending deletion by name finds no volume, so the zone completes it.
+void HintManager::retry_unstored_records() {
+  for (std::size_t count = std::min(unstored_ids_.size(), kMaxScannedHintCount);
+       count > 0 && !unstored_ids_.empty(); --count) {
+    const auto next = unstored_ids_.upper_bound(last_retried_id_);
+    last_retried_id_ = next != unstored_ids_.end() ? *next : *unstored_ids_.begin();
+    unstored_ids_.erase(last_retried_id_);
+    store_record(last_retried_id_, "change", Time::min(), [](const Status&) {});
+  }
+}
+
 void HintManager::scan_hints() {
   scan_timer_.start(kHintScanInterval, [this] { scan_hints(); });
+  retry_unstored_records();
   const auto& hints = zone_.hints.get_hints();
   for (std::size_t count = std::min(hints.size(), kMaxScannedHintCount);
        count > 0 && !hints.empty(); --count) {

@@ -46,6 +46,7 @@ class HintManager {
   [[nodiscard]] bool is_durable(const NodeSet& member_ids, const MemberAnswers& answers,
                                 std::size_t copy_count) const;
   void spread_tombstone(const pb::VolumeRecord& record);
+  void retry_unstored_records();
   void scan_hints();
   void release_if_stored(VolumeId id);
   void release_hints(VolumeId id);
@@ -53,6 +54,8 @@ class HintManager {
   Runtime& runtime_;
   ZoneState& zone_;
   NodeService& nodes_;
+  std::set<VolumeId> unstored_ids_;  // Their calls have ended as pending in this term.
+  VolumeId last_retried_id_;
   VolumeId last_scanned_id_;
   Timer scan_timer_;
   CallbackScope scope_;

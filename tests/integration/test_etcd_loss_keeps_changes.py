@@ -97,9 +97,9 @@ def test_deletions_that_a_member_has_missed_outlive_etcd(cluster):
     assert list_snapshot_names(cluster) == ["kept"]
 
 
-@pytest.mark.parametrize("segment_options", [(), ("--segment-size", "512KiB")])
+@pytest.mark.parametrize("segment_options", [(), ("--segment-size", MIB)])
 def test_restore_lists_only_the_later_snapshot_of_a_name(cluster, tmp_path, segment_options):
-    cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", MIB, *segment_options)
+    cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", 2 * MIB, *segment_options)
     handle = connect_nbd(cluster.attach_volume("db"))
     write_range(handle, OLD_BLOCK)
     for name in ("monday", "daily"):
@@ -170,7 +170,8 @@ def test_failed_disk_of_a_running_server_can_be_given_up(start_cluster, tmp_path
     accept = ("rebuild", "accept", "--zone", "a")
     wait_until(lambda: "without one of its disks" in cluster.cli.run_failing(*accept),
                "the refusal names the disk", 60)
-    assert "keeps running" in cluster.cli.run_text(
-        "server", "remove", server.name, "--zone", "a", "--force")
+    removal = ("server", "remove", server.name, "--zone", "a", "--force")
+    wait_until(lambda: "keeps running" in cluster.cli.try_run(*removal).stdout,
+               "the disk is down and removed")
     accept_rebuild(cluster)
     cluster.create_volume("db", MIB)

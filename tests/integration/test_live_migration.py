@@ -170,7 +170,8 @@ def test_held_write_of_a_client_that_exits_never_applies(start_cluster):
 
 @with_each_layout
 def test_degraded_volume_migrates_and_its_write_waits_for_the_second_copy(start_cluster, layout):
-    cluster = start_cluster(agents=2, servers_per_zone=2)
+    cluster = start_cluster(agents=2, servers_per_zone=3)
+    cluster.set_budget("0")  # The third server stores the attach, and gets no copy.
     migration = Migration(cluster, layout)
     primary = cluster.get_volume("data")["primary"]
     cluster.kill_processes(primary)

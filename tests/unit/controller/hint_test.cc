@@ -158,6 +158,14 @@ TEST_F(HintTest, DeletionWaitsWhileBothMembersMayRun) {
   call_for_volume(kPurge);
 }
 
+TEST_F(HintTest, PendingDeletionIsStoredOnceASecondServerIsUp) {
+  cut_off_nodes({2, 3, 4});
+  EXPECT_EQ(get_reason(call(kPurge).status()), pb::Error::OPERATION_PENDING);
+  resume_nodes({3});
+  world_.run_for(5s);
+  EXPECT_TRUE(get_node(NodeId(3)).hints.contains(id_));
+}
+
 TEST_F(HintTest, PurgeOutlivesEtcdAndTheServersLatestTombstones) {
   stop_node(NodeId(1));
   stop_node(NodeId(2));
