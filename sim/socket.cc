@@ -26,6 +26,9 @@ class SimConnection final : public Connection {
   [[nodiscard]] std::size_t get_unsent_bytes() const override {
     return socket_->get_unsent_bytes();
   }
+  [[nodiscard]] TransferCounts read_transfer_counts() const override {
+    return socket_->read_transfer_counts();
+  }
   [[nodiscard]] const Identity& get_peer() const override { return socket_->get_peer(); }
   [[nodiscard]] bool has_peer_exited() const override { return socket_->has_peer_exited(); }
   [[nodiscard]] std::string get_client_address() const override {
@@ -139,6 +142,7 @@ void Socket::send(const google::protobuf::MessageLite& message, Buffer payload) 
       packet.message.size() <= kMaxMessageSize && packet.payload.size() <= kMaxPayloadSize,
       "message size={} payload size={}", packet.message.size(), packet.payload.size());
   unsent_bytes_ += packet.get_size();
+  total_queued_bytes_ += packet.get_size();
   unsent_packets_.push_back(std::move(packet));
   schedule_flush();
 }
@@ -245,6 +249,23 @@ bool Socket::can_next_packet_arrive() const {
                               has_packet ? incoming_packets_[arrived_count_].get_size() : 1);
 }
 
+std::uint64_t Socket::count_arrived_bytes() const {
+  if (arrived_count_ >= incoming_packets_.size() || !can_next_packet_arrive())
+    return total_arrived_bytes_;
+  const Packet& packet = incoming_packets_[arrived_count_];
+  const auto size = static_cast<double>(packet.get_size());
+  const double missing_bytes = to_seconds(packet.arrival_time - fabric_.scheduler_.get_time()) *
+                               fabric_.options_.bytes_per_second;
+  return total_arrived_bytes_ +
+         static_cast<std::uint64_t>(std::clamp(size - missing_bytes, 0.0, size));
+}
+
+TransferCounts Socket::read_transfer_counts() const {
+  const bool is_acknowledged = peer_ != nullptr && fabric_.is_reachable(peer_host_, host_);
+  return {total_queued_bytes_, is_acknowledged ? peer_->count_arrived_bytes() : 0,
+          count_arrived_bytes()};
+}
+
 void Socket::retry_delivery() {
   if (!can_next_packet_arrive()) return fabric_.stalled_sockets_.push_back(shared_from_this());
   schedule_delivery(fabric_.random_.draw_duration({}, fabric_.options_.max_retransmission_delay));
@@ -269,7 +290,7 @@ void Socket::deliver() {
       schedule_delivery(delay);
       break;
     }
-    ++arrived_count_;
+    total_arrived_bytes_ += incoming_packets_[arrived_count_++].get_size();
   }
   if (!process_->is_paused()) return dispatch();
   if (was_idle) process_->post({}, [self = shared_from_this()] { self->dispatch(); });

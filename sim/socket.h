@@ -28,6 +28,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   [[nodiscard]] HostId get_host() const { return host_; }
   [[nodiscard]] const Process* get_process() const { return process_; }
   [[nodiscard]] std::size_t get_unsent_bytes() const { return unsent_bytes_; }
+  [[nodiscard]] TransferCounts read_transfer_counts() const;
   [[nodiscard]] const Identity& get_peer() const { return peer_identity_; }
   [[nodiscard]] bool has_peer_exited() const { return has_peer_exited_; }
   [[nodiscard]] std::string get_client_address() const {
@@ -57,6 +58,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void enqueue_incoming(Packet packet);
   void schedule_delivery(Duration delay);
   [[nodiscard]] bool can_next_packet_arrive() const;
+  // Including the part of a packet that is arriving.
+  [[nodiscard]] std::uint64_t count_arrived_bytes() const;
   void deliver();
   void dispatch();
   void fail(const Status& status);
@@ -80,12 +83,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   std::deque<Packet> unsent_packets_;
   std::size_t unsent_bytes_ = 0;
+  std::uint64_t total_queued_bytes_ = 0;
   bool is_flush_scheduled_ = false;
 
   // In flight towards this socket; the first `arrived_count_` wait for the process.
   std::deque<Packet> incoming_packets_;
   std::size_t arrived_count_ = 0;
   std::size_t incoming_bytes_ = 0;
+  std::uint64_t total_arrived_bytes_ = 0;
   Duration link_idle_time_{};
   bool is_delivery_pending_ = false;
 };

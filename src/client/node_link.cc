@@ -17,7 +17,7 @@ constexpr Duration kSilenceInterval = milliseconds(75);
 // A suspect connection is then replaced, because TCP's own backoff would hide a healed link.
 constexpr Duration kSilenceTimeout = milliseconds(850);
 constexpr Duration kMaxSilenceTimeout = seconds(16);
-// On a slow link, a request of this size can take longer than kSilenceTimeout.
+// Behind a proxy, which hides its progress, a request of this size can take over kSilenceTimeout.
 constexpr std::uint64_t kLargeRequestSize = 64 * kKiB;
 // Leaves time for a node that is busy with the TLS handshakes of many clients.
 constexpr Duration kFirstReplyTimeout = seconds(4);
@@ -79,6 +79,7 @@ void NodeLink::connect() {
 }
 
 void NodeLink::send_ping(Time deadline) {
+  if (deadline == Time::max()) transfer_monitor_.start(*connection_);
   pb::ClientMessage message;
   message.mutable_ping();
   connection_->send(message);
@@ -161,9 +162,19 @@ void NodeLink::check_silence() {
     if (!has_received) send_ping();
     return start_silence_timer(kSilenceInterval);
   }
-  if (silence_ == Silence::kPinged) {
-    silence_ = Silence::kOverdue;
-    start_silence_timer(is_ready_ ? silence_timeout_ : kFirstReplyTimeout);
+  if (is_ready_ && transfer_monitor_.check_progress(*connection_)) {
+    silence_ = Silence::kPinged;
+    congested_at_ = runtime_.get_time();
+    start_silence_timer(kSilenceInterval);
+    return set_state(true, false);
+  }
+  if (std::exchange(silence_, Silence::kOverdue) == Silence::kPinged) overdue_duration_ = {};
+  const Duration remainder =
+      (is_ready_ ? silence_timeout_ : kFirstReplyTimeout) - overdue_duration_;
+  if (remainder > Duration::zero()) {
+    const Duration delay = is_ready_ ? std::min(remainder, kSilenceInterval) : remainder;
+    overdue_duration_ += delay;
+    start_silence_timer(delay);
     return set_state(is_ready_, true);
   }
   if (std::exchange(has_sent_large_request_, false)) {

@@ -7,6 +7,7 @@
 
 #include "io/network.h"
 #include "io/runtime.h"
+#include "io/transfer_monitor.h"
 #include "protocol/backoff.h"
 #include "protocol/data.pb.h"
 
@@ -49,8 +50,10 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   // Whether the node has answered on the current connection. Sessions and watches end when this
   // becomes false. Until then only a ping is sent, so a retry costs the same for any volume count.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
-  // Whether the connection has failed, or a ping is overdue.
+  // Whether the connection has failed, or a ping is overdue and no data ahead of it advances.
   [[nodiscard]] bool is_suspect() const { return is_suspect_; }
+  // When a ping was last seen to wait behind data that advanced.
+  [[nodiscard]] Time get_congested_at() const { return congested_at_; }
   // Whether the last connection has failed while somebody waits for the next.
   [[nodiscard]] bool is_down() const { return failure_count_ > 0 && waiter_count_ > 0; }
   // Why the link is suspect or not ready.
@@ -87,6 +90,9 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   Silence silence_ = Silence::kNone;
   Timer silence_timer_;
   Duration silence_timeout_;
+  Duration overdue_duration_{};
+  TransferMonitor transfer_monitor_;
+  Time congested_at_ = Time::min();
   bool has_sent_large_request_ = false;  // Since the last I/O reply.
   // The deadlines of the pings without an answer, in order. Time::max() if a ping has none.
   std::deque<Time> ping_deadlines_;

@@ -99,10 +99,19 @@ void SnapshotChannel::send_requests(Route& route) {
     const auto sent = route.sent_ids.insert(route.unsent_ids.extract(route.unsent_ids.begin()));
     route.connection->send(requests_.at(*sent.position).message);
   }
-  if (route.reply_timer.is_pending()) return;
-  route.reply_timer.start(
-      double_interval(kSnapshotReplyTimeout, route.failure_count),
-      [this, &route] { handle_failure(route, absl::DeadlineExceededError("no reply")); });
+  if (!route.reply_timer.is_pending()) start_reply_timer(route);
+}
+
+// The transfer is monitored only after the first quarter of the timeout, which most replies beat.
+void SnapshotChannel::start_reply_timer(Route& route) {
+  const Duration timeout = double_interval(kSnapshotReplyTimeout, route.failure_count);
+  route.reply_timer.start(timeout / 4, [this, &route, timeout] {
+    route.transfer_monitor.start(*route.connection);
+    route.reply_timer.start(timeout * 3 / 4, [this, &route] {
+      if (route.transfer_monitor.check_progress(*route.connection)) return start_reply_timer(route);
+      handle_failure(route, absl::DeadlineExceededError("no reply"));
+    });
+  });
 }
 
 void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {

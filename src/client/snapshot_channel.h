@@ -6,6 +6,7 @@
 
 #include "client/block_client.h"
 #include "client/client_context.h"
+#include "io/transfer_monitor.h"
 #include "protocol/data.pb.h"
 
 namespace bulkhead {
@@ -57,6 +58,7 @@ class SnapshotChannel {
     int failure_count = 0;  // Since its last answer.
     Timer send_timer;
     Timer reply_timer;
+    TransferMonitor transfer_monitor;
   };
 
   [[nodiscard]] const pb::Member& get_member(const Route& route) const;
@@ -64,6 +66,7 @@ class SnapshotChannel {
   Route& get_other_route(const Route& route) { return route.is_mirror ? primary_ : mirror_; }
   void schedule_sending(Route& route);
   void send_requests(Route& route);
+  void start_reply_timer(Route& route);
   void handle_frame(Route& route, const Frame& frame);
   void handle_failure(Route& route, const Status& cause);
   void locate_members();

@@ -24,6 +24,9 @@ class FrameConnection final : public Connection {
   void pause_reading() override { stream_->pause_reading(); }
   void resume_reading() override { stream_->resume_reading(); }
   [[nodiscard]] std::size_t get_unsent_bytes() const override;
+  [[nodiscard]] TransferCounts read_transfer_counts() const override {
+    return stream_->read_transfer_counts();
+  }
   [[nodiscard]] const Identity& get_peer() const override { return peer_; }
   [[nodiscard]] bool has_peer_exited() const override { return stream_->is_fin_received(); }
   [[nodiscard]] std::string get_client_address() const override {

@@ -28,6 +28,14 @@ struct Frame {
   }
 };
 
+// Byte counts since the start of a connection, which also advance within a frame.
+struct TransferCounts {
+  // What `delivered_bytes` will be once all frames so far have arrived. It may be slightly more.
+  std::uint64_t queued_bytes = 0;
+  std::uint64_t delivered_bytes = 0;  // To the peer's host, whose process may be paused.
+  std::uint64_t received_bytes = 0;
+};
+
 // Callbacks run from the event loop, never from inside a call to Connection or Network.
 struct ConnectionHandlers {
   absl::AnyInvocable<void(Frame)> on_frame;
@@ -52,6 +60,8 @@ class Connection {
   virtual void resume_reading() = 0;
   // Bytes that send() accepted and the kernel has not.
   [[nodiscard]] virtual std::size_t get_unsent_bytes() const = 0;
+  // All zero if the connection cannot tell. Costs system calls. See TransferMonitor.
+  [[nodiscard]] virtual TransferCounts read_transfer_counts() const { return {}; }
   // Valid on an accepted connection, and on any connection once a frame has arrived.
   [[nodiscard]] virtual const Identity& get_peer() const = 0;
   // In a controller's on_closed: whether the stream has ended with a FIN. A running process resets

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "io/tcp_counters.h"
 #include "security/tls_session.h"
 
 namespace bulkhead {
@@ -23,6 +24,8 @@ constexpr std::size_t kMaxPrioritySendSize = 2 * kKiB;
 constexpr std::size_t kMaxCiphertextBacklog = 256 * kKiB;
 // With this much left to encrypt, a kernel thread sends while the loop encrypts the next part.
 constexpr std::size_t kMinParallelSendBacklog = 512 * kKiB;
+// TLS adds less than one byte to this many in full records.
+constexpr std::size_t kTlsOverheadDivisor = 512;
 constexpr std::size_t kRateSampleSize = 16 * kMiB;
 // Closing with unread input resets the connection, which may destroy the last response. So an
 // orderly close first discards input until the peer closes too, for at most this long.
@@ -387,6 +390,11 @@ void SocketStream::record_sent_bytes(std::size_t size) {
   const double seconds = to_seconds(now - std::exchange(sample_start_, now));
   set_unsent_limit(socket_.get(),
                    static_cast<double>(std::exchange(sample_byte_count_, 0)) / seconds);
+}
+
+TransferCounts SocketStream::read_transfer_counts() const {
+  return read_tcp_counters(socket_.get(),
+                           get_unsent_bytes() + unencrypted_.size() / kTlsOverheadDivisor);
 }
 
 // Closing

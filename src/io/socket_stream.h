@@ -45,6 +45,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   [[nodiscard]] std::size_t get_unsent_bytes() const {
     return unencrypted_.size() + unsent_.size();
   }
+  [[nodiscard]] TransferCounts read_transfer_counts() const;
   void close_after_flush();
   void release_socket(absl::AnyInvocable<void(ReleasedSocket)> on_released);
   [[nodiscard]] bool has_peer_closed() const;

@@ -16,6 +16,10 @@ void InboundPeers::send(NodeId node_id, const pb::PeerMessage& message, Buffer p
   peers_.at(found->second).connection->send(message, std::move(payload));
 }
 
+void InboundPeers::broadcast_message(const pb::PeerMessage& message) {
+  for (const auto& [node_id, connection_id] : connection_ids_) send(node_id, message);
+}
+
 void InboundPeers::handle_frame(std::uint64_t connection_id, Frame frame) {
   Peer& peer = peers_.at(connection_id);
   pb::PeerMessage message;

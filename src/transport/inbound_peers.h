@@ -24,6 +24,7 @@ class InboundPeers {
   void add_connection(std::unique_ptr<Connection> connection);
   // Drops the message if the peer is not connected.
   void send(NodeId node_id, const pb::PeerMessage& message, Buffer payload = {});
+  void broadcast_message(const pb::PeerMessage& message);
 
  private:
   struct Peer {

@@ -20,6 +20,8 @@ constexpr std::int64_t kPromptRetryLinkCount = 8;
 constexpr std::int64_t kAwaitedBackoffDivisor = 4;
 // This many failing links suggest an outage of the network and not of one peer.
 constexpr std::int64_t kOutageLinkCount = 2;
+// Several times the interval at which a peer repeats that its disk is slow.
+constexpr Duration kDiskNoticeTerm = std::chrono::seconds(2);
 constexpr Duration kSweepInterval = std::chrono::seconds(10);
 // Probing all links took half of an idle server's processor time (journal/thousand-servers.md).
 constexpr std::size_t kProbeCountPerSweep = 8;
@@ -69,6 +71,10 @@ void PeerLink::send_large_probe() {
   if (!is_connected()) return;
   send_ping(Buffer::allocate_zeroed(kLargeProbeSize));
   expect_reply();
+}
+
+bool PeerLink::is_peer_disk_slow() const {
+  return owner_.runtime_.get_time() < disk_notice_expires_at_;
 }
 
 void PeerLink::mark_awaited() {
@@ -147,6 +153,10 @@ void PeerLink::handle_frame(Frame frame) {
     set_state(State::kUp);
   }
   if (message.has_pong()) return handle_pong();
+  if (message.has_is_disk_slow()) {
+    disk_notice_expires_at_ = owner_.runtime_.get_time() + kDiskNoticeTerm;
+    return;
+  }
   owner_.handlers_.on_message(get_node_id(), message, std::move(frame.payload));
 }
 
@@ -173,32 +183,48 @@ void PeerLink::check_silence() {
   };
   // On a lossy link, the longest waits end with the connection and not with a reply.
   if (sample_sent_at_) get_slowness().record_wait(*sample_sent_at_, owner_.runtime_.get_time());
-  // Each step waits its full time after the previous one, so that a pause of this process cannot
-  // condemn a peer that was never pinged.
   switch (get_state()) {
     case State::kUp:
       if (silence < kOverdueTimeout) return check_again(kOverdueTimeout - silence);
-      send_ping();
-      check_again(kSuspectTimeout - kOverdueTimeout);
+      send_overdue_ping();
+      check_again(kOverdueTimeout);
       return set_state(State::kOverdue);
     case State::kOverdue:
-      check_again(kCloseTimeout - kSuspectTimeout);
-      set_state(State::kSuspected);
-      // The other links have probably failed too. Once they know, they take no further write that a
-      // rejoin would have to send.
-      if (owner_.is_unmetered() && owner_.count_failing_links() == kOutageLinkCount) {
-        owner_.probe_links(owner_.links_.size());
-      }
-      return;
     case State::kSuspected:
-      is_kept_open_ = !is_awaited_ && owner_.should_keep_connections();
-      if (!is_kept_open_) disconnect();
-      return;
+      check_again(kOverdueTimeout);
+      return check_overdue_ping();
     case State::kConnecting:
     case State::kDown:
       if (silence >= kHelloTimeout) return disconnect();
       check_again(kHelloTimeout - silence);
       return set_state(State::kDown);
+  }
+}
+
+void PeerLink::send_overdue_ping() {
+  stall_duration_ = kOverdueTimeout;
+  transfer_monitor_.start(*connection_);
+  send_ping();
+}
+
+// Counts intervals, so that a pause of this process cannot condemn a peer.
+void PeerLink::check_overdue_ping() {
+  if (transfer_monitor_.check_progress(*connection_)) {
+    stall_duration_ = {};
+    return set_state(State::kOverdue);
+  }
+  stall_duration_ += kOverdueTimeout;
+  if (stall_duration_ >= kCloseTimeout) {
+    silence_timer_.stop();
+    is_kept_open_ = !is_awaited_ && owner_.should_keep_connections();
+    if (!is_kept_open_) disconnect();
+  } else if (stall_duration_ >= kSuspectTimeout && get_state() == State::kOverdue) {
+    set_state(State::kSuspected);
+    // The other links have probably failed too. Once they know, they take no further write that a
+    // rejoin would have to send.
+    if (owner_.is_unmetered() && owner_.count_failing_links() == kOutageLinkCount) {
+      owner_.probe_links(owner_.links_.size());
+    }
   }
 }
 
@@ -246,7 +272,8 @@ void PeerLinks::suspect_peer(NodeId node_id) {
   if (!link.is_connected() || link.is_failing()) return;
   // Unless a reply is late already, a peer that has lost only the controller gets time to answer.
   const bool is_overdue = link.get_state() == PeerLink::State::kOverdue;
-  link.send_ping();
+  is_overdue ? link.send_ping() : link.send_overdue_ping();
+  link.stall_duration_ = kSuspectTimeout - kOverdueTimeout;
   link.expect_reply();
   link.silence_timer_.start(is_overdue ? Duration::zero() : kOverdueTimeout,
                             [&link] { link.check_silence(); });

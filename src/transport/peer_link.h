@@ -8,6 +8,7 @@
 
 #include "io/network.h"
 #include "io/runtime.h"
+#include "io/transfer_monitor.h"
 #include "protocol/backoff.h"
 #include "protocol/peer.pb.h"
 #include "transport/peer_channel.h"
@@ -42,6 +43,8 @@ class PeerLink final : public PeerChannel {
   [[nodiscard]] bool has_answered_pings() const {
     return get_state() == State::kUp && unanswered_ping_count_ <= 0;
   }
+  // Whether the peer has just said that its disk is slow or hung.
+  [[nodiscard]] bool is_peer_disk_slow() const;
   // A writer waits for this link, which therefore reconnects promptly until it is up.
   void mark_awaited();
 
@@ -56,6 +59,9 @@ class PeerLink final : public PeerChannel {
   void limit_retransmission_wait();
   void handle_frame(Frame frame);
   void check_silence();
+  // Sends the ping whose wait check_overdue_ping() judges.
+  void send_overdue_ping();
+  void check_overdue_ping();
   void handle_pong();
   void send_ping(Buffer padding = {});
   void set_state(State state);
@@ -68,7 +74,11 @@ class PeerLink final : public PeerChannel {
   bool is_kept_open_ = false;
   std::unique_ptr<Connection> connection_;
   Time attempted_at_;
+  Time disk_notice_expires_at_ = Time::min();
   std::optional<Time> silent_since_;
+  // While the link is overdue or suspected: the silence since the connection last made progress.
+  Duration stall_duration_{};
+  TransferMonitor transfer_monitor_;
   int unanswered_ping_count_ = 0;
   int remaining_sample_count_ = 0;
   bool is_sampling_interrupted_ = false;  // By the loss of the connection.

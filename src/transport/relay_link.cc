@@ -100,8 +100,14 @@ void RelayLink::check_silence() {
   if (!silent_interval_count_) return;
   silence_timer_.start(kSilenceInterval, [this] { check_silence(); });
   if (options_.is_throttled()) return;
+  if (*silent_interval_count_ > 0 && is_connected() &&
+      transfer_monitor_.check_progress(*connection_)) {
+    silent_interval_count_ = 1;
+    return;
+  }
   const int count = ++*silent_interval_count_;
   if (count == 1) {
+    transfer_monitor_.start(*connection_);
     pb::PeerMessage message;
     message.mutable_ping();
     send(message);

@@ -4,6 +4,7 @@
 
 #include "io/network.h"
 #include "io/runtime.h"
+#include "io/transfer_monitor.h"
 #include "transport/peer_channel.h"
 
 namespace bulkhead {
@@ -50,6 +51,7 @@ class RelayLink final : public PeerChannel, public std::enable_shared_from_this<
   bool is_draining_ = false;
   // Since a reply has been expected, if one is.
   std::optional<int> silent_interval_count_;
+  TransferMonitor transfer_monitor_;
   Timer silence_timer_;
   Timer probe_timer_;
 };

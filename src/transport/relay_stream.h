@@ -47,6 +47,9 @@ class RelayStream final : public Connection {
   [[nodiscard]] std::size_t get_unsent_bytes() const override {
     return plaintext_.size() + ciphertext_.size();
   }
+  [[nodiscard]] TransferCounts read_transfer_counts() const override {
+    return {sent_bytes_ + get_unsent_bytes(), acknowledged_bytes_, received_bytes_};
+  }
   [[nodiscard]] const Identity& get_peer() const override { return cipher_->get_peer(); }
 
  private:

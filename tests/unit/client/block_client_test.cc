@@ -531,5 +531,17 @@ TEST_F(BlockClientTest, OpeningAVolumeAgainEndsTheEarlierHandle) {
   EXPECT_EQ(ended_count_, 1);
 }
 
+TEST_F(BlockClientTest, RequestsThatAdvanceOnASlowLinkKeepTheirConnection) {
+  open_session();
+  world_.get_fabric().get_options().bytes_per_second = 0.125 * kMiB;
+  start_write(0, kMiB);
+  EXPECT_TRUE(wait_for_writes(9s));
+  bool is_read = false;
+  volume_->read({0, kMiB}, [&](const Result<Buffer>& data) { is_read = data.ok(); });
+  EXPECT_TRUE(world_.run_until([&] { return is_read; }, 9s));
+  EXPECT_EQ(first_.get_count(Body::kOpen), 1);
+  for (const Body& message : second_.received) EXPECT_FALSE(message.watch().requests_takeover());
+}
+
 }  // namespace
 }  // namespace bulkhead

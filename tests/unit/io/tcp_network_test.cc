@@ -245,5 +245,22 @@ TEST_P(ExitTest, ControllerLearnsOfAKilledProcess) { EXPECT_TRUE(is_exit_reporte
 
 TEST_P(ExitTest, ClosedConnectionIsNoExit) { EXPECT_FALSE(is_exit_reported(false)); }
 
+TEST_F(TcpNetworkTest, TransferCountsFollowTheBytesOfAFrame) {
+  start_echo_server();
+  connect({.address = address_, .zone = "a"});
+  send("first", "");
+  ASSERT_TRUE(run_until([&] { return echoes_.size() == 1; }));
+  const TransferCounts initial = client_->read_transfer_counts();
+  send("second", std::string(kMiB, 'x'));
+  const TransferCounts queued = client_->read_transfer_counts();
+  EXPECT_LT(queued.delivered_bytes, initial.queued_bytes + kMiB);
+  ASSERT_TRUE(run_until([&] { return echoes_.size() == 2; }));
+  const TransferCounts last = client_->read_transfer_counts();
+  EXPECT_GT(last.delivered_bytes, initial.delivered_bytes + kMiB);
+  EXPECT_GE(queued.queued_bytes, last.delivered_bytes);
+  EXPECT_LT(queued.queued_bytes, last.delivered_bytes + kKiB);
+  EXPECT_GT(last.received_bytes, initial.received_bytes + kMiB);
+}
+
 }  // namespace
 }  // namespace bulkhead

@@ -219,5 +219,43 @@ TEST_F(PeerLinkTest, OnePauseOfPeerDoesNotMakeItSlow) {
   EXPECT_TRUE(owner_.list_slow_peers().empty());
 }
 
+// A frame of 1 MiB takes 10 s, and the ping waits behind it.
+class SlowPeerLinkTest : public PeerLinkTest {
+ protected:
+  void SetUp() override {
+    PeerLinkTest::SetUp();
+    fabric_.get_options().bytes_per_second = 0.1 * kMiB;
+    pb::PeerMessage message;
+    message.mutable_ping();
+    links_.front()->send(message, Buffer::allocate_zeroed(kMiB));
+    links_.front()->expect_reply();
+  }
+  bool wait_for_failure(Duration timeout) {
+    return world_.run_until([this] { return links_.front()->is_failing(); }, timeout);
+  }
+};
+
+TEST_F(SlowPeerLinkTest, PingBehindMovingDataIsNoFailure) {
+  EXPECT_FALSE(wait_for_failure(seconds(11)));
+  EXPECT_EQ(links_.front()->get_state(), PeerLink::State::kUp);
+}
+
+TEST_F(SlowPeerLinkTest, CutInTheMiddleOfAFrameIsFoundPromptly) {
+  ASSERT_FALSE(wait_for_failure(seconds(3)));
+  fabric_.block_link("local", "peer-1");
+  EXPECT_TRUE(wait_for_failure(milliseconds(600)));
+}
+
+TEST_F(PeerLinkTest, PausedPeerFailsAlthoughItsHostAcknowledgesData) {
+  PeerLink& link = *links_.front();
+  peers_.front().process.pause();
+  for (int round = 0; round < 60; ++round) {
+    link.send(make_peer_message(PairId(1), 1));
+    link.expect_reply();
+    world_.run_for(milliseconds(10));
+  }
+  EXPECT_TRUE(link.is_failing());
+}
+
 }  // namespace
 }  // namespace bulkhead
