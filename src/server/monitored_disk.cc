@@ -7,10 +7,16 @@ namespace {
 constexpr Duration kOperationTime = std::chrono::milliseconds(5);
 constexpr double kBytesPerSecond = 20e6;
 
+Duration compute_transfer_time(std::uint64_t byte_count) {
+  return from_seconds(static_cast<double>(byte_count) / kBytesPerSecond);
+}
+
 }  // namespace
 
+// Writes that share a flush complete together, so the disk may have done most of their work.
 void MonitoredDisk::record_wait(const Operation& operation, Time now) {
-  const Duration work = operation.own_work + completed_work_ - operation.earlier_work;
+  const Duration work = operation.own_work + completed_work_ - operation.earlier_work +
+                        outstanding_write_time_ - operation.write_time;
   slowness_.record_wait(operation.started_at + work, now);
 }
 
@@ -22,7 +28,7 @@ bool MonitoredDisk::check_slowness() {
 
 void MonitoredDisk::read(std::uint64_t offset, Buffer buffer, Completion completion) {
   const std::uint64_t byte_count = buffer.size();
-  disk_.read(offset, std::move(buffer), start_operation(byte_count, std::move(completion)));
+  disk_.read(offset, std::move(buffer), start_operation(byte_count, 0, std::move(completion)));
 }
 
 void MonitoredDisk::write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,
@@ -30,23 +36,27 @@ void MonitoredDisk::write(std::uint64_t offset, std::vector<Buffer> buffers, Dur
   std::uint64_t byte_count = 0;
   for (const Buffer& buffer : buffers) byte_count += buffer.size();
   disk_.write(offset, std::move(buffers), durability,
-              start_operation(byte_count, std::move(completion)));
+              start_operation(0, byte_count, std::move(completion)));
 }
 
 void MonitoredDisk::flush(Completion completion) {
-  disk_.flush(start_operation(0, std::move(completion)));
+  disk_.flush(start_operation(0, 0, std::move(completion)));
 }
 
-Disk::Completion MonitoredDisk::start_operation(std::uint64_t byte_count, Completion completion) {
-  const Duration work =
-      kOperationTime + from_seconds(static_cast<double>(byte_count) / kBytesPerSecond);
+Disk::Completion MonitoredDisk::start_operation(std::uint64_t read_bytes,
+                                                std::uint64_t written_bytes,
+                                                Completion completion) {
+  const Duration write_time = compute_transfer_time(written_bytes);
+  const Duration work = kOperationTime + compute_transfer_time(read_bytes) + write_time;
+  outstanding_write_time_ += write_time;
   // A deque keeps its elements in place as it grows and shrinks at its ends.
   Operation& operation = operations_.emplace_back(
-      Operation{runtime_.get_time(), work, completed_work_, std::move(completion)});
+      Operation{runtime_.get_time(), work, write_time, completed_work_, std::move(completion)});
   return [this, &operation](Status status) {
     const Time now = runtime_.get_time();
     record_wait(operation, now);
     completed_work_ += operation.own_work;
+    outstanding_write_time_ -= operation.write_time;
     durations_.record_duration(now - operation.started_at);
     Completion original = std::exchange(operation.completion, nullptr);
     while (!operations_.empty() && !operations_.front().completion) operations_.pop_front();

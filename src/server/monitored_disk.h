@@ -10,8 +10,8 @@
 namespace bulkhead {
 
 // Times a disk's operations, so that a node with a slow or hung disk can give up its volumes. A
-// wait counts only as far as the work that the disk completed meanwhile does not explain it, so a
-// long queue alone does not make a disk slow.
+// wait counts only as far as the work that the disk completed meanwhile and the outstanding
+// writes do not explain it, so a long queue alone does not make a disk slow.
 class MonitoredDisk final : public Disk {
  public:
   MonitoredDisk(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}
@@ -46,17 +46,20 @@ class MonitoredDisk final : public Disk {
   struct Operation {
     Time started_at;
     Duration own_work{};
+    Duration write_time{};    // The part of own_work that transfers written bytes.
     Duration earlier_work{};  // completed_work_ at its start.
     Completion completion;    // Null once it has completed.
   };
 
-  Completion start_operation(std::uint64_t byte_count, Completion completion);
+  Completion start_operation(std::uint64_t read_bytes, std::uint64_t written_bytes,
+                             Completion completion);
   void record_wait(const Operation& operation, Time now);
 
   Runtime& runtime_;
   Disk& disk_;
   std::deque<Operation> operations_;  // From the oldest one that is outstanding.
   Duration completed_work_{};         // The time that the slowest acceptable disk would have taken.
+  Duration outstanding_write_time_{};
   SlownessDetector slowness_;
   DurationHistogram durations_;
 };

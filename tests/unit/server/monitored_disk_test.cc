@@ -56,6 +56,62 @@ bool is_slow_under_load(Duration service_time, int queue_depth) {
   return monitored.check_slowness();
 }
 
+// Like a write cache without FUA: the writes that arrive during a flush share the next one.
+class FlushMergingDisk final : public Disk {
+ public:
+  FlushMergingDisk(Runtime& runtime, Duration time_per_write)
+      : time_per_write_(time_per_write), timer_(runtime) {}
+
+  [[nodiscard]] std::uint64_t get_size() const override { return kGiB; }
+  void read(std::uint64_t /*offset*/, Buffer /*buffer*/, Completion completion) override {
+    flush(std::move(completion));
+  }
+  void write(std::uint64_t /*offset*/, std::vector<Buffer> /*buffers*/, Durability /*durability*/,
+             Completion completion) override {
+    flush(std::move(completion));
+  }
+  void flush(Completion completion) override {
+    completions_.push_back(std::move(completion));
+    if (!timer_.is_pending()) timer_.start(Duration::zero(), [this] { flush_batch(); });
+  }
+
+ private:
+  void flush_batch() {
+    const Duration duration = time_per_write_ * std::ssize(completions_);
+    timer_.start(duration, [this, batch = std::exchange(completions_, {})]() mutable {
+      for (Completion& completion : batch) completion(Status());
+    });
+  }
+
+  Duration time_per_write_;
+  std::vector<Completion> completions_;
+  Timer timer_;
+};
+
+bool is_ever_slow_with_merged_flushes(Duration time_per_mebibyte) {
+  sim::World world;
+  sim::Process process(world, {Role::kServer, "a", "server"});
+  FlushMergingDisk disk(process, time_per_mebibyte);
+  MonitoredDisk monitored(process, disk);
+  const Buffer data = Buffer::allocate_zeroed(kMiB);
+  std::function<void(const Status&)> start_write = [&](const Status&) {
+    monitored.write(0, {data}, Disk::Durability::kDurable, start_write);
+  };
+  for (int index = 0; index < 48; ++index) start_write({});
+  for (int round = 0; round < 120; ++round) {
+    world.run_for(250ms);
+    if (monitored.check_slowness()) return true;
+  }
+  return false;
+}
+
+TEST(MonitoredDiskTest, WritesThatShareAFlushExplainEachOthersWaits) {
+  EXPECT_FALSE(is_ever_slow_with_merged_flushes(7ms));
+  EXPECT_FALSE(is_ever_slow_with_merged_flushes(45ms));
+  EXPECT_TRUE(is_ever_slow_with_merged_flushes(200ms));
+  EXPECT_TRUE(is_ever_slow_with_merged_flushes(1h));
+}
+
 TEST(MonitoredDiskTest, LongQueueDoesNotMakeAFastDiskSlow) {
   EXPECT_FALSE(is_slow_under_load(1ms, 1000));
 }
