@@ -82,10 +82,17 @@ Route AdmissionPolicy::choose_route(const Task& task) const {
   if (!task.is_degraded()) return {task.move->source, task.move->replaced};
   const Survivor& best = *std::ranges::min_element(task.survivors, {}, [&](const Survivor& item) {
     const Node& node = zone_.get_node(item.node);
-    return std::tuple(node.is_impaired, !node.is_in_service() || node.is_slow, item.failure_count,
+    return std::tuple(node.is_impaired, node.resigned_at.has_value(),
+                      !node.is_in_service() || node.is_slow, item.failure_count,
                       node.failed_link_count, !item.is_primary);
   });
   return {best.node, best.peer};
+}
+
+// A source needs its disk for the seal, so one whose disk hangs would never finish.
+bool AdmissionPolicy::has_better_source(const Task& task, NodeIndex source) const {
+  return task.is_degraded() && zone_.get_node(source).resigned_at &&
+         !zone_.get_node(choose_route(task).source).resigned_at;
 }
 
 void AdmissionPolicy::add_lost_member(PairId pair_id, NodeIndex node) {

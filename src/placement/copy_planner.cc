@@ -11,6 +11,7 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr std::uint32_t kMaxCopiesPerNode = 64;
+constexpr std::uint32_t kMaxTargetChangeCount = 3;
 // At lower rates the allowance for one block per copy wastes more than 2% of the budget.
 constexpr std::uint64_t kEfficientRate = 256 * kKiB;
 // A rate divided by this is negligible: it is the rate of a copy that only exchanges control
@@ -121,6 +122,10 @@ WaitReason CopyPlanner::get_wait_reason(const Task& task) const {
 
 std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   if (task.assignment && !is_assignment_valid(task, now)) tracker_.clear_assignment(task, now);
+  if (task.assignment && has_better_target(task, now)) {
+    ++task.target_change_count;
+    tracker_.clear_assignment(task, now);
+  }
   if (!task.assignment) {
     if (const auto reason = assign_task(task, now)) return reason;
   }
@@ -267,6 +272,23 @@ bool CopyPlanner::is_assignment_valid(const Task& task, Time now) const {
          zone_.get_node(task.route.source).is_impaired;
 }
 
+// A target that returns with most of the volume beats its successor. The missing bytes are an
+// estimate, so a task changes its target for this reason only a few times.
+bool CopyPlanner::has_better_target(const Task& task, Time now) const {
+  const Assignment& assignment = *task.assignment;
+  if (!task.is_degraded() || task.target_change_count >= kMaxTargetChangeCount ||
+      assignment.is_cutting_over)
+    return false;
+  const auto is_better = [&](NodeIndex index) {
+    const Node& node = zone_.get_node(index);
+    return index != assignment.target && node.is_reporting &&
+           task.estimate_missing_bytes(node) < assignment.remaining_bytes / 2;
+  };
+  if (std::ranges::none_of(zone_.find_copy_holders(task.pair_id), is_better)) return false;
+  const Node* best = find_prepared_target(task, task.route, build_affinity(task), now);
+  return best != nullptr && is_better(best->index);
+}
+
 std::optional<WaitReason> CopyPlanner::assign_task(Task& task, Time now) {
   if (!zone_.get_node(task.route.source).is_reporting) return WaitReason::kRetryDelay;
   const std::optional<WaitReason> reason = assign_target(task, task.route, now);
@@ -274,6 +296,7 @@ std::optional<WaitReason> CopyPlanner::assign_task(Task& task, Time now) {
   if ((reason == WaitReason::kNoSpace || reason == WaitReason::kNoTarget ||
        reason == WaitReason::kSpreadGroup) &&
       task.survivors.size() > 1 && !zone_.get_node(task.route.replaced).is_impaired &&
+      !zone_.get_node(task.route.replaced).resigned_at &&
       !assign_target(task, {task.route.replaced, task.route.source}, now)) {
     return std::nullopt;
   }

@@ -58,6 +58,7 @@ class CopyPlanner {
                                           Time now);
 
   [[nodiscard]] bool is_assignment_valid(const Task& task, Time now) const;
+  [[nodiscard]] bool has_better_target(const Task& task, Time now) const;
   [[nodiscard]] const Node* find_prepared_target(const Task& task, const Route& route,
                                                  const Affinity& affinity, Time now) const;
   [[nodiscard]] Affinity build_affinity(const Task& task) const {

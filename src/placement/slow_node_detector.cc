@@ -1,5 +1,6 @@
 #include "placement/slow_node_detector.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <set>
@@ -11,8 +12,8 @@ namespace {
 constexpr Duration kVerdictTime = std::chrono::seconds(30);
 // A server's SlownessDetector forgets a wait within this time.
 constexpr Duration kWaitMemory = std::chrono::seconds(12);
-// If more nodes than this look slow, the zone is overloaded and copying would add to the load.
-constexpr double kMaxSlowNodeFraction = 0.1;
+// If more servers than this look slow, the zone is overloaded and copying would add to the load.
+constexpr double kMaxSlowServerFraction = 0.1;
 // A node is busy if it mirrors this share of its bandwidth, or this many bytes a second for each
 // peer that complains. It is also busy with that many bytes queued for its disk: a disk that is
 // slow for its load makes the node resign.
@@ -89,12 +90,12 @@ void SlowNodeDetector::attribute_slow_link(NodeIndex first, NodeIndex second, Ti
   if (now >= get_history(index).explained_until) evidence_times_[index] = now;
 }
 
-void SlowNodeDetector::update_verdicts(std::deque<Node>& nodes, std::size_t server_count,
-                                       bool is_failure_correlated, Time now) {
-  double node_count = 0;
+void SlowNodeDetector::update_verdicts(std::deque<Node>& nodes, bool is_failure_correlated,
+                                       Time now) {
+  absl::flat_hash_set<std::uint32_t> servers;
   for (Node& node : nodes) {
     // Replaced disks keep their entries.
-    if (node.is_registered || node.is_reporting) ++node_count;
+    if (node.is_registered || node.is_reporting) servers.insert(node.server);
     // Waits during short outages look like slowness. In a storm, moving every volume off the nodes
     // concerned would take the budget from the writers, and go on after the links have healed.
     if (is_failure_correlated && (node.is_impaired || node.failed_link_count > 0)) {
@@ -104,13 +105,18 @@ void SlowNodeDetector::update_verdicts(std::deque<Node>& nodes, std::size_t serv
   }
   collect_evidence(nodes, now);
 
-  const auto slow_node_limit = static_cast<std::int64_t>(
-      std::max(node_count * kMaxSlowNodeFraction,
-               node_count / static_cast<double>(std::max(server_count, 1UL))));
+  const std::size_t slow_server_limit = std::max(
+      1UL, static_cast<std::size_t>(static_cast<double>(servers.size()) * kMaxSlowServerFraction));
   const auto is_current = [&](const auto& evidence) { return evidence.second == now; };
+  std::set<std::uint32_t> slow_servers;
+  std::set<std::uint32_t> recently_slow_servers;
+  for (const auto& evidence : evidence_times_) {
+    recently_slow_servers.insert(nodes[evidence.first].server);
+    if (is_current(evidence)) slow_servers.insert(nodes[evidence.first].server);
+  }
   // Verdicts on nodes that have recovered must not shield one that is slow now.
-  const bool is_zone_slow = std::ranges::count_if(evidence_times_, is_current) > slow_node_limit;
-  const bool are_old_verdicts_valid = std::ssize(evidence_times_) <= slow_node_limit;
+  const bool is_zone_slow = slow_servers.size() > slow_server_limit;
+  const bool are_old_verdicts_valid = recently_slow_servers.size() <= slow_server_limit;
   const auto is_expired = [&](const auto& evidence) {
     return now - evidence.second >= kVerdictTime;
   };

@@ -14,8 +14,7 @@ class SlowNodeDetector {
   void sample_load(const Node& node, const pb::NodeReport& report, Time now);
   void clear_verdict(Node& node);
   // `nodes` is ordered by NodeIndex.
-  void update_verdicts(std::deque<Node>& nodes, std::size_t server_count,
-                       bool is_failure_correlated, Time now);
+  void update_verdicts(std::deque<Node>& nodes, bool is_failure_correlated, Time now);
 
  private:
   struct History {

@@ -158,6 +158,7 @@ struct Task {
   absl::InlinedVector<Survivor, 2> survivors;
   std::optional<Move> move;
   std::optional<Assignment> assignment;
+  std::uint32_t target_change_count = 0;  // For a target that lacks less.
   // A node that is being cleared for this volume.
   std::optional<NodeIndex> cleared_target;
   // Of the next copy, and what it would have to send.

@@ -193,6 +193,10 @@ void TaskTracker::apply_copies(Node& node, const pb::NodeReport& report, Time no
 }
 
 void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time now) {
+  if (admission_.has_better_source(task, task.assignment->source)) {
+    clear_assignment(task, now);
+    return update_task(task, now);
+  }
   const bool is_cutting_over = copy.state() == pb::CopyReport::CUTTING_OVER;
   if (!is_cutting_over && copy.state() != pb::CopyReport::COPYING &&
       copy.state() != pb::CopyReport::CAUGHT_UP) {
@@ -223,6 +227,7 @@ void TaskTracker::adopt_cutover(Node& node, const pb::CopyReport& copy, Time now
   const Survivor* survivor = task->find_survivor(node.index);
   const Node& target = zone_.intern_node(NodeId(copy.target_node_id()));
   if (survivor == nullptr || !target.is_reporting ||
+      admission_.has_better_source(*task, node.index) ||
       task->is_excluded(node.index, target.index, now)) {
     return;
   }

@@ -269,7 +269,7 @@ void ZoneMap::refresh_health(Time now, Duration receive_delay) {
     if (node.is_impaired && !node.missed_pair_ids.empty()) failed_servers.insert(node.server);
   }
   is_failure_correlated_ = failed_servers.size() >= kCorrelatedServerCount;
-  slow_node_detector_.update_verdicts(nodes_, servers_.get_size(), is_failure_correlated_, now);
+  slow_node_detector_.update_verdicts(nodes_, is_failure_correlated_, now);
   slow_free_bytes_ = 0;
   for (const Node& node : nodes_) {
     if (node.is_slow) slow_free_bytes_ += indexed_spaces_[node.index].free_share;

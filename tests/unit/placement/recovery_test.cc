@@ -336,5 +336,22 @@ TEST_F(RecoveryTest, VolumeThatLeavesCrashedServersBehindIsCopiedSlowly) {
   EXPECT_TRUE(wait_until_healthy(seconds(2)));
 }
 
+TEST_F(RecoveryTest, TargetThatReturnsWithMostOfTheVolumeFinishesTheCopy) {
+  options_.settings.is_standby_enabled = false;
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, 32 * kGiB, 10);
+  const std::size_t source = get_primary(id);
+  zone.set_server_up(get_mirror(id), false);
+  ASSERT_TRUE(zone.run_until([&] { return get_copied_bytes() > 28 * kGiB; }, seconds(600)));
+  const std::size_t target = zone.get_servers()[source].copies.at(id).target;
+  zone.set_server_up(target, false);
+  zone.run_for(seconds(3));
+  ASSERT_NE(zone.get_servers()[source].copies.at(id).target, target);
+  zone.set_server_up(target, true);
+  ASSERT_TRUE(wait_until_healthy(seconds(600)));
+  EXPECT_EQ(get_mirror(id), target);
+  EXPECT_LT(get_copied_bytes(), 42 * kGiB);
+}
+
 }  // namespace
 }  // namespace bulkhead::placement

@@ -408,5 +408,28 @@ TEST_F(SharedRackTest, CancelsMoveOnceTheRacksDifferAgain) {
   EXPECT_EQ(status.entries_size(), 0);
 }
 
+TEST_F(SchedulerTest, ResignedSourceLosesItsCutoverToTheOtherMember) {
+  reports_[0].set_is_resigning(true);
+  degrade_volume(true);
+  run_for(seconds(1));
+  const pb::Grants grants = scheduler_.issue_grants(0, 1, now_);
+  ASSERT_EQ(grants.copies_size(), 1);
+  reports_[0].set_applied_grants_number(grants.number());
+  pb::CopyReport& copy = *reports_[0].add_copies();
+  copy.set_volume_id(kVolumeId);
+  copy.set_target_node_id(3);
+  copy.set_state(pb::CopyReport::CUTTING_OVER);
+  run_for(seconds(1));
+  ASSERT_GT(get_granted_rate(), 0);
+
+  pb::ReplicaReport& replica = *reports_[1].add_degraded_replicas();
+  replica = reports_[0].degraded_replicas(0);
+  replica.set_peer_node_id(1);
+  run_for(seconds(1));
+  EXPECT_EQ(get_granted_rate(), 0);
+  run_for(seconds(2));
+  EXPECT_EQ(scheduler_.issue_grants(1, 1, now_).copies_size(), 1);
+}
+
 }  // namespace
 }  // namespace bulkhead::placement

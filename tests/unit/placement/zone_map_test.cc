@@ -187,5 +187,21 @@ TEST_F(ZoneMapTest, OutagesOfStormDoNotCountAsSlowness) {
   EXPECT_TRUE(get_node(NodeId(4)).is_slow);
 }
 
+TEST_F(ZoneMapTest, OneServerIsSlowHoweverManyNodesItHas) {
+  pb::NodeReport report;
+  report.set_is_resigning(true);
+  for (NodeId id = NodeId(101); id <= 108; ++id) {
+    pb::NodeDescription description;
+    description.mutable_member()->set_node_id(id);
+    description.mutable_member()->set_server_name("large");
+    zone_.apply_report(zone_.describe_node(description), report, now_);
+  }
+  refresh_after(seconds(2));
+  EXPECT_TRUE(get_node(NodeId(101)).is_slow);
+  for (NodeId id = NodeId(1); id <= 4; ++id) zone_.apply_report(get_node(id), report, now_);
+  refresh_after(seconds(2));
+  EXPECT_FALSE(get_node(NodeId(101)).is_slow);
+}
+
 }  // namespace
 }  // namespace bulkhead::placement
