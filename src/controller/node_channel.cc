@@ -88,6 +88,7 @@ void NodeChannel::close() {
   told_stopped_incarnations_.clear();
   sent_update_number_ = 0;
   acknowledged_update_number_ = 0;
+  awaited_versions_.clear();
   for (Fence& fence : fences_) fence.update_number.reset();
 }
 
@@ -173,6 +174,7 @@ void NodeChannel::send_update() {
   update.set_feature_level(to_number(zone_.feature_level));
   for (const VolumeId id : std::exchange(unsent_volume_ids_, {})) {
     const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
+    record_sent_version(id, record);
     if (record == nullptr) continue;
     fill_stored_config(zone_, *record, *update.add_configs());
     if (record->has_snapshots()) {
@@ -237,6 +239,28 @@ void NodeChannel::fence(VolumeId id, FenceCallback callback) {
   if (connection_ != nullptr) fence.update_number = sent_update_number_ + 1;
   if (!fence_timer_.is_pending()) {
     fence_timer_.start(lease_expires_at_ - now, [this] { complete_fences(); });
+  }
+}
+
+void NodeChannel::confirm_version(VolumeId id, std::uint64_t version, FenceCallback callback) {
+  if (connection_ == nullptr) return fence(id, std::move(callback));
+  AwaitedVersion& awaited = awaited_versions_[id];
+  if (awaited.version != version) awaited = {.version = version};
+  if (!awaited.update_number || *awaited.update_number > acknowledged_update_number_) {
+    return fence(id, std::move(callback));
+  }
+  push_config(id);
+  callback(true);
+}
+
+void NodeChannel::record_sent_version(VolumeId id, const pb::VolumeRecord* record) {
+  const auto found = awaited_versions_.find(id);
+  if (found == awaited_versions_.end()) return;
+  AwaitedVersion& awaited = found->second;
+  if (record == nullptr || record->version() != awaited.version) {
+    awaited_versions_.erase(found);
+  } else if (!awaited.update_number) {
+    awaited.update_number = sent_update_number_;
   }
 }
 

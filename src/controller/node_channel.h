@@ -54,6 +54,9 @@ class NodeChannel {
   // Pushes the volume's config, and calls back, possibly at once, when the node has stored it or
   // all leases sent before it have expired.
   void fence(VolumeId id, FenceCallback callback);
+  // Like fence(), for a caller that repeats it until the node has stored `version` of the record.
+  // An acknowledgement of an earlier attempt counts, because a flush may take longer than a lease.
+  void confirm_version(VolumeId id, std::uint64_t version, FenceCallback callback);
   // The last time at which the node had stored every config sent to it.
   [[nodiscard]] Time get_synchronized_at() const { return synchronized_at_; }
 
@@ -64,6 +67,13 @@ class NodeChannel {
     FenceCallback callback;
   };
 
+  // The first update that carried a version which confirm_version() has asked for.
+  struct AwaitedVersion {
+    std::uint64_t version = 0;
+    std::optional<std::uint64_t> update_number;
+  };
+
+  void record_sent_version(VolumeId id, const pb::VolumeRecord* record);
   void add_missing_configs(const pb::Register& registration, pb::Registered& registered);
   // Empty unless that is news to the node, which it then no longer is.
   std::optional<pb::AbsentNode> take_new_absence(NodeId peer_id);
@@ -91,6 +101,7 @@ class NodeChannel {
 
   Time lease_expires_at_ = Time::min();
   std::deque<Fence> fences_;  // In order of expiry and of update number.
+  std::map<VolumeId, AwaitedVersion> awaited_versions_;
   Timer flush_timer_;
   Timer fence_timer_;
 };

@@ -193,6 +193,8 @@ void NodeService::handle_message(NodeId id, const pb::NodeToController& message)
   Session& session = get_session(id);
   if (session.phase != Phase::kRegistered && session.phase != Phase::kActive) return;
   if (message.has_heartbeat()) return handle_heartbeat(session, message.heartbeat());
+  // Until its first heartbeat, a node whose flush is slow sends empty queries.
+  if (session.phase == Phase::kRegistered) session.last_heartbeat_at = detector_.get_running_time();
   if (message.has_proposal()) return handlers_.on_proposal(id, message.proposal());
   for (const VolumeId volume_id : convert_integers<VolumeId>(message.query().volume_ids())) {
     session.channel.push_config(volume_id);

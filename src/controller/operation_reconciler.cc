@@ -91,7 +91,8 @@ void OperationReconciler::request_confirmation(const pb::VolumeRecord& record) {
       confirmation->has_former_member_answered |= is_acknowledged;
       count_down();
     };
-    nodes_.get_channel(node_id).fence(id, scope_.wrap(std::move(on_fenced)));
+    nodes_.get_channel(node_id).confirm_version(id, record.version(),
+                                                scope_.wrap(std::move(on_fenced)));
   }
   for (const NodeId node_id : list_member_ids(record)) {
     auto on_fenced = [this, id, node_id, confirmation,
@@ -113,7 +114,8 @@ void OperationReconciler::request_confirmation(const pb::VolumeRecord& record) {
     if (is_bug_injected("skip_detach_fencing")) {
       on_fenced(true);
     } else {
-      nodes_.get_channel(node_id).fence(id, scope_.wrap(std::move(on_fenced)));
+      nodes_.get_channel(node_id).confirm_version(id, record.version(),
+                                                  scope_.wrap(std::move(on_fenced)));
     }
   }
   members.finish();

@@ -155,7 +155,9 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   if (registered.has_zone_identity()) *state_.mutable_zone_identity() = registered.zone_identity();
   remember_tombstones(registered.configs());
   save_state();
+  schedule_keepalive();
   run_after_flush([this] {
+    keepalive_timer_.stop();
     spdlog::info("registered with the controller as node {:016x}, incarnation {}",
                  store_.get_node_id(), durable_state_.incarnation());
     is_registered_ = true;
@@ -167,6 +169,18 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
     query_unlisted_replicas();
     heartbeats_.start();
     handlers_.on_registered();
+  });
+}
+
+// The first heartbeat waits for a flush, which may wait behind the tenants' writes. A node whose
+// disk is slow or hung stays silent, so that its primaries fail over.
+void ControllerSession::schedule_keepalive() {
+  keepalive_timer_.start(kHeartbeatInterval, [this] {
+    schedule_keepalive();
+    if (handlers_.is_resigning()) return;
+    pb::NodeToController message;
+    message.mutable_query();
+    link_.send(message);
   });
 }
 
@@ -298,6 +312,7 @@ void ControllerSession::handle_disconnect(const Status& status) {
   connection_scope_.cancel();
   is_registered_ = false;
   applied_update_number_ = 0;
+  keepalive_timer_.stop();
   heartbeats_.stop();
 }
 

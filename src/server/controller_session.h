@@ -72,6 +72,7 @@ class ControllerSession final : public LeaseSource {
   void handle_update(const pb::ConfigUpdate& update);
   void handle_lease(const pb::Lease& lease);
   void handle_disconnect(const Status& status);
+  void schedule_keepalive();
   void send_heartbeat(std::uint64_t number);
   [[nodiscard]] pb::DiskMark get_mark() const;
   [[nodiscard]] pb::ReplicaCondition derive_condition(PairId id) const;
@@ -101,6 +102,7 @@ class ControllerSession final : public LeaseSource {
   absl::btree_set<PairId> unreported_ids_;
   KeptCopyReporter kept_copies_{replicas_};
   std::string unreported_address_;
+  Timer keepalive_timer_{runtime_};
   PeriodicSender heartbeats_;
   LeaderLink link_;
 };

@@ -117,5 +117,24 @@ TEST_F(OperationTest, ResizeWaitsForTheMemberThatACutoverAdds) {
   EXPECT_EQ(get_reserved_size(get_volume("v").config()), 4096);
 }
 
+TEST_F(OperationTest, OperationsFinishAlthoughEachFlushOutlastsALease) {
+  primary_.flush_time = 4s;
+  mirror_.flush_time = 10s;
+  EXPECT_TRUE(is_pending(kForcedDetach));
+  world_.run_for(30s);
+  EXPECT_FALSE(get_volume("v").is_attached());
+  EXPECT_TRUE(is_pending(kResize));
+  world_.run_for(30s);
+  EXPECT_EQ(call_for_volume(kResize).config().size_bytes(), 8192);
+}
+
+TEST_F(OperationTest, SlowFlushAfterARegistrationCausesNoFailover) {
+  primary_.flush_time = 5s;
+  replace_leader();
+  world_.run_for(10s);
+  EXPECT_TRUE(primary_.is_primary(id_));
+  EXPECT_FALSE(mirror_.is_primary(id_));
+}
+
 }  // namespace
 }  // namespace bulkhead

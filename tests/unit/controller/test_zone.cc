@@ -145,7 +145,22 @@ void FakeNode::handle_frame(const Frame& frame) {
     down_node_ids.insert(id);
   for (const NodeId id : convert_integers<NodeId>(message.update().up_node_ids()))
     down_node_ids.erase(id);
-  applied_update_number_ = message.update().number();
+  if (message.has_registered() && flush_time > Duration::zero()) {
+    for (Duration delay{}; delay < flush_time; delay += kHeartbeatInterval) {
+      flush_timers_.emplace_back(process).start(delay, [this] {
+        pb::NodeToController keepalive;
+        keepalive.mutable_query();
+        link_.send(keepalive);
+      });
+    }
+    return heartbeat_timer_.start(flush_time, [this] { send_heartbeat(); });
+  }
+  if (const std::uint64_t number = message.update().number(); flush_time > Duration::zero()) {
+    flush_timers_.emplace_back(process).start(flush_time,
+                                              [this, number] { applied_update_number_ = number; });
+  } else {
+    applied_update_number_ = number;
+  }
   send_heartbeat();
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <list>
 #include <map>
 #include <set>
 
@@ -46,6 +47,7 @@ class FakeNode {
   pb::Registered last_registered;
   bool is_restart = false;
   bool is_resigning = false;
+  Duration flush_time{};  // Delays the first heartbeat, and each acknowledgement.
   bool is_stopped = false;
   bool is_behind_proxy = false;
 
@@ -56,6 +58,7 @@ class FakeNode {
 
   LeaderLink link_;
   Timer heartbeat_timer_;
+  std::list<Timer> flush_timers_;
   std::map<VolumeId, pb::ReplicaCondition::State> conditions_;
   std::vector<VolumeId> unkept_ids_;
   std::vector<Time> heartbeat_times_;
