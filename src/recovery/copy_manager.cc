@@ -106,13 +106,16 @@ void CopyManager::update_seal(PairId id) {
   }
   const Time now = context_.runtime.get_time();
   Seal& seal = seals_[id];
-  if (seal.epoch != replica->get_epoch()) seal = {.epoch = replica->get_epoch(), .sealed_at = now};
+  if (seal.epoch != replica->get_epoch())
+    seal = {.epoch = replica->get_epoch(), .progressed_at = now};
   schedule_repetition();
 
   std::optional<pb::Proposal> proposal;
   const auto copy = copies_.find(id);
+  // A rejoin would wait for the same disk, so giving up the seal for it gains nothing.
+  if (copy != copies_.end() && copy->second.is_flushing()) seal.progressed_at = now;
   if (copy != copies_.end() && copy->second.is_cutting_over() &&
-      now - seal.sealed_at < kCutoverTimeout) {
+      now - seal.progressed_at < kCutoverTimeout) {
     proposal = copy->second.get_proposal();
   } else {
     proposal.emplace();

@@ -34,7 +34,7 @@ class CopyManager {
  private:
   struct Seal {
     Epoch epoch;
-    Time sealed_at;
+    Time progressed_at;
     std::optional<pb::Proposal::Kind> proposed_kind;
   };
 

@@ -444,8 +444,14 @@ void CopySource::seal_epoch(Replica& replica) {
   context_.replicas.seal_replica(replica);
   set_state(State::kSealing);
 
-  context_.store.flush(attempt_scope_.wrap([this] {
-    state_ = State::kSealed;
+  flush_store([this] { state_ = State::kSealed; });
+}
+
+void CopySource::flush_store(Callback on_flushed) {
+  is_flushing_ = true;
+  context_.store.flush(attempt_scope_.wrap([this, on_flushed = std::move(on_flushed)]() mutable {
+    is_flushing_ = false;
+    on_flushed();
     schedule_step();
   }));
 }
@@ -454,10 +460,7 @@ void CopySource::complete_copy() {
   BULKHEAD_CHECK(state_ == State::kFinishing, "pair {:016x}", pair_id_);
   // The marks, and the record that they are final, must be durable before the cutover is proposed.
   // A restart could otherwise let the removed member be released, or add a mark.
-  context_.store.flush(attempt_scope_.wrap([this] {
-    set_state(State::kComplete);
-    schedule_step();
-  }));
+  flush_store([this] { set_state(State::kComplete); });
 }
 
 void CopySource::handle_message(const pb::PeerMessage& message) {
@@ -506,6 +509,7 @@ void CopySource::handle_link_change(const PeerLink& link) {
 void CopySource::restart_copy(Duration delay) {
   if (Replica* replica = find_replica()) replica->remove_write_observer(sender_.get());
   attempt_scope_.cancel();
+  is_flushing_ = false;
   sender_.reset();
   next_piece_.reset();
   next_mark_offset_ = 0;

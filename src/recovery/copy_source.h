@@ -54,6 +54,8 @@ class CopySource {
   [[nodiscard]] bool is_obsolete() const;
   // Whether it has sealed the present epoch and may still win it.
   [[nodiscard]] bool is_cutting_over() const;
+  // Whether its cutover waits for this node's own disk.
+  [[nodiscard]] bool is_flushing() const { return is_flushing_; }
   // Set once the candidate is complete.
   [[nodiscard]] std::optional<pb::Proposal> get_proposal() const;
   [[nodiscard]] pb::CopyReport get_report() const;
@@ -90,6 +92,7 @@ class CopySource {
   void seal_epoch(Replica& replica);
   void finish_copy(Replica& replica);
   void complete_copy();
+  void flush_store(Callback on_flushed);
   void handle_chunk_list(const pb::ChunkList& list);
   // Forgets the progress, which the next attempt recovers from the candidate's watermarks.
   void restart_copy(Duration delay);
@@ -113,6 +116,7 @@ class CopySource {
   bool is_begun_as_standby_ = false;
   Time paused_until_ = Time::min();  // See StandbyPacer.
   Epoch sealed_epoch_;
+  bool is_flushing_ = false;
   std::unique_ptr<ChunkSender> sender_;
   CallbackScope attempt_scope_;
   std::optional<ChunkSender::Piece> next_piece_;

@@ -87,7 +87,10 @@ void PairManager::update_replica(PairId id) {
   if (replica->is_paired() && !replica->is_degraded()) {
     unpaired_ids_.erase(id);
   } else if (unpaired_ids_.insert(id); !retry_timer_.is_pending()) {
-    retry_timer_.start(kRefreshInterval, [this] { refresh_unpaired_replicas(); });
+    retry_timer_.start(kRefreshInterval, [this] {
+      announce_sync_flushes();
+      refresh_unpaired_replicas();
+    });
   }
   if (replica->is_sync_due(now)) start_sync(*replica);
 }
@@ -96,18 +99,42 @@ void PairManager::refresh_unpaired_replicas() {
   for (const PairId id : unpaired_ids_) replicas_.notify_change(id);
 }
 
+void PairManager::announce_sync_flushes() {
+  if (is_disk_slow_) return;
+  for (const PairId id : unpaired_ids_) {
+    Replica* replica = replicas_.find_replica(id);
+    if (replica == nullptr || !replica->is_sync_flushing() || replica->get_link() == nullptr)
+      continue;
+    replica->record_sync_progress(runtime_.get_time());
+    pb::PeerMessage message = make_peer_message(id, 0);
+    message.set_is_sync_flushing(true);
+    send_to_peer(*replica, message);
+  }
+}
+
+void PairManager::report_disk_state(bool is_slow) {
+  is_disk_slow_ = is_slow;
+  if (!is_slow || runtime_.get_time() < next_disk_notice_at_) return;
+  next_disk_notice_at_ = runtime_.get_time() + kRefreshInterval;
+  pb::PeerMessage message;
+  message.set_is_disk_slow(true);
+  inbound_.broadcast_message(message);
+}
+
 void PairManager::start_sync(Replica& replica) {
   if (replica.is_primary() && !replica.get_link()->is_connected()) return;
   replica.record_sync_attempt(runtime_.get_time());
   if (!replica.is_primary() || !replica.can_pair()) {
     pb::PeerMessage message = make_peer_message(replica.get_id(), 0);
     *message.mutable_unpaired() = describe_replica(replica);
+    message.set_previous_sync_id(replica.get_last_sync().pairing_id);
     return send_to_peer(replica, message);
   }
   replica.begin_sync(runtime_.get_random());
   store_.flush([this, id = replica.get_id(), pairing_id = replica.get_pairing_id()] {
     Replica* flushed = replicas_.find_pairing(id, pairing_id);
     if (flushed == nullptr) return;
+    flushed->finish_sync_flush();
     pb::PeerMessage message = make_peer_message(id, pairing_id);
     *message.mutable_sync_request() = describe_replica(*flushed);
     message.set_previous_sync_id(std::exchange(flushed->get_last_sync().pairing_id, pairing_id));
@@ -139,7 +166,8 @@ void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message,
   if (message.has_sync_request()) handle_sync_request(*replica, message, relay);
   if (message.has_expected_sync_id()) handle_misordered_sync(*replica, message);
   if (message.has_sync_reply()) handle_sync_reply(*replica, message);
-  if (message.has_unpaired()) handle_unpaired(*replica, peer);
+  if (message.has_unpaired()) handle_unpaired(*replica, message);
+  if (message.has_is_sync_flushing()) replica->record_sync_progress(runtime_.get_time());
 }
 
 // A refusal still tells the sender of a later config, and a former member what this one holds.
@@ -227,6 +255,7 @@ void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& m
   store_.flush([this, message] {
     Replica* flushed = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
     if (flushed == nullptr) return;
+    flushed->finish_sync_flush();
     if (reconcile_with_peer(*flushed, message.sync_request())) {
       replicas_.pair_replica(*flushed, message.sync_request().announces_writers());
     } else {
@@ -261,12 +290,20 @@ void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& mes
   }
 }
 
-void PairManager::handle_unpaired(Replica& replica, const pb::SyncState& peer) {
+void PairManager::handle_unpaired(Replica& replica, const pb::PeerMessage& message) {
+  const pb::SyncState& peer = message.unpaired();
   if (peer.config().epoch() == replica.get_epoch()) {
     replica.set_peer_unusable(peer.is_unusable());
     weigh_evidence(replica, peer);
   }
-  // A primary starts over even while it is syncing: the mirror may have dropped that request.
+  // A sync goes on if the mirror has yet to see its request. Otherwise the mirror has dropped it.
+  const bool is_request_unseen =
+      replica.is_sync_flushing() ||
+      (message.previous_sync_id() != 0 && message.previous_sync_id() != replica.get_pairing_id());
+  if (replica.is_primary() && replica.get_pair_state() == PairState::kSyncing &&
+      is_request_unseen) {
+    return replicas_.notify_change(replica.get_id());
+  }
   replicas_.unpair_replica(replica);
   if (!replica.is_primary()) replica.cancel_prompt_sync();
 }

@@ -20,8 +20,8 @@ class PairManager {
               InboundPeers& inbound, CatchUpRequest request_catch_up);
 
   void update_replica(PairId id);
-  // Handles sync_request, sync_reply, expected_sync_id, unpaired and config. `relay` has carried
-  // the message, unless it is null.
+  // Handles sync_request, sync_reply, expected_sync_id, unpaired, is_sync_flushing and config.
+  // `relay` has carried the message, unless it is null.
   void handle_message(NodeId sender, const pb::PeerMessage& message,
                       const std::shared_ptr<PeerChannel>& relay = nullptr);
   // Ends the pairing, and moves the member to `relay` or, if that is null, to the direct link.
@@ -30,9 +30,12 @@ class PairManager {
   void handle_inbound_closed(NodeId node_id);
   // Call when the lease is regained: what an unpaired replica may do depends on it.
   void refresh_unpaired_replicas();
+  // Call a few times a second. The peers are told of a slow disk.
+  void report_disk_state(bool is_slow);
 
  private:
   void start_sync(Replica& replica);
+  void announce_sync_flushes();
   void refuse_sync(NodeId sender, const pb::PeerMessage& request, const Replica* replica,
                    PeerChannel* relay);
   void send_reply(NodeId sender, PeerChannel* relay, const pb::PeerMessage& reply);
@@ -43,7 +46,7 @@ class PairManager {
                            const std::shared_ptr<PeerChannel>& relay);
   void handle_misordered_sync(Replica& replica, const pb::PeerMessage& message);
   void handle_sync_reply(Replica& replica, const pb::PeerMessage& message);
-  void handle_unpaired(Replica& replica, const pb::SyncState& peer);
+  void handle_unpaired(Replica& replica, const pb::PeerMessage& message);
   // Acts on the peer's state, and returns whether the two hold the same writes and may pair.
   bool reconcile_with_peer(Replica& replica, const pb::SyncState& peer);
   void abandon_sync(Replica& replica);
@@ -56,6 +59,8 @@ class PairManager {
   InboundPeers& inbound_;
   CatchUpRequest request_catch_up_;
   absl::btree_set<PairId> unpaired_ids_;  // Degraded ones included.
+  bool is_disk_slow_ = false;
+  Time next_disk_notice_at_ = Time::min();
   Timer retry_timer_;
 };
 

@@ -238,10 +238,15 @@ void Replica::set_relay(std::shared_ptr<PeerChannel> relay) {
 }
 
 void Replica::update_degradation(Time now) {
+  // A copy would end in a sync with the same flushes, so a sync that waits for them starts none.
+  const Time grace_start =
+      get_degraded_at() ? unpaired_at_ : std::max(unpaired_at_, sync_progressed_at_);
   const bool is_rejoin_failing =
-      !is_paired() && (is_peer_unusable_ || now - unpaired_at_ >= kRejoinGracePeriod);
-  // A peer without space for the volume is replaced like a lost one, while the pair serves.
-  const bool is_degraded = get_link()->is_failing() || is_rejoin_failing || peer_size_limit_;
+      !is_paired() && (is_peer_unusable_ || now - grace_start >= kRejoinGracePeriod);
+  // A peer without space for the volume, or with a hung disk, is replaced like a lost one while the
+  // pair lasts.
+  const bool is_degraded = get_link()->is_failing() || is_rejoin_failing || peer_size_limit_ ||
+                           pairing_.progress.is_mirror_stalled;
   if (is_degraded && !outage_) outage_ = {.started_at = now};
   if (!is_degraded && is_paired()) outage_.reset();
   if (outage_) outage_->is_degraded = is_degraded;
@@ -263,12 +268,13 @@ void Replica::record_sync_attempt(Time now) {
 
 void Replica::begin_sync(std::uint64_t pairing_id) {
   BULKHEAD_CHECK(is_member() && pairing_.state == PairState::kUnpaired, "pair {:016x}", id_);
-  pairing_ = {.state = PairState::kSyncing, .id = pairing_id};
+  pairing_ = {.state = PairState::kSyncing, .id = pairing_id, .is_flushing = true};
 }
 
 void Replica::abandon_sync() {
   BULKHEAD_CHECK(!is_paired(), "pair {:016x}", id_);
   pairing_ = {};
+  sync_progressed_at_ = Time::min();
 }
 
 bool Replica::pair(bool are_writers_announced) {
@@ -291,7 +297,8 @@ bool Replica::pair(bool are_writers_announced) {
 }
 
 void Replica::unpair(Time now) {
-  if (is_paired()) unpaired_at_ = now;
+  // A stalled mirror gets no grace period, which would hide the seal of the copy that replaces it.
+  if (is_paired() && !pairing_.progress.is_mirror_stalled) unpaired_at_ = now;
   pairing_ = {};
   needs_sync_ = true;
 }

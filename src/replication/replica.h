@@ -60,6 +60,10 @@ struct StreamProgress {
   // One write that the mirror has not acknowledged, sampled to measure its speed.
   Sequence sampled_sequence;
   Time sampled_at;
+  // Since when the mirror has answered nothing beyond this write or confirmation, if it owes more.
+  std::optional<Time> mirror_awaited_since;
+  std::pair<Sequence, std::uint64_t> mirror_position;
+  bool is_mirror_stalled = false;  // That has lasted long, and the mirror's disk is the cause.
 };
 
 // The last sync request that the mirror has accepted, as far as this member knows.
@@ -194,6 +198,8 @@ class Replica {
   void set_peer_size_limit(std::optional<std::uint64_t> size) { peer_size_limit_ = size; }
   // The link works again. The first time in an outage, a rejoin gets a head start on copies.
   void record_reconnection(Time now);
+  // Either member's part of a sync waits for a disk that works, which prolongs the grace period.
+  void record_sync_progress(Time now) { sync_progressed_at_ = now; }
   void update_degradation(Time now);
 
   // Pairing.
@@ -216,7 +222,10 @@ class Replica {
   void record_sync_attempt(Time now);
   void cancel_prompt_sync() { needs_sync_ = false; }
   [[nodiscard]] LastSync& get_last_sync() { return last_sync_; }
+  // A sync begins with a flush of this member's store.
   void begin_sync(std::uint64_t pairing_id);
+  void finish_sync_flush() { pairing_.is_flushing = false; }
+  [[nodiscard]] bool is_sync_flushing() const { return pairing_.is_flushing; }
   void abandon_sync();
 
   // Confirmations of the primary's role by the mirror are numbered in the order of their requests.
@@ -258,6 +267,7 @@ class Replica {
   struct Pairing {
     PairState state = PairState::kUnpaired;
     std::uint64_t id = 0;
+    bool is_flushing = false;
     bool is_confirmation_pending = false;
     StreamProgress progress;
   };
@@ -317,6 +327,7 @@ class Replica {
   std::optional<std::uint64_t> peer_size_limit_;
   Time unpaired_at_;
   Time sync_attempted_at_;
+  Time sync_progressed_at_ = Time::min();
   std::optional<Outage> outage_;
 
   std::uint64_t requested_confirmation_ = 0;

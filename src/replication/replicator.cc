@@ -8,6 +8,8 @@ namespace {
 
 // How far the mirror's committed sequence trails when no write follows to carry it.
 constexpr Duration kActivityInterval = std::chrono::milliseconds(50);
+// A mirror whose disk is slow counts as lost once it has answered nothing for this long.
+constexpr Duration kMirrorStallTimeout = std::chrono::seconds(3);
 
 bool is_attachment_current(const Replica& replica, std::uint64_t attachment_number) {
   return attachment_number >= replica.get_config().attachment_number();
@@ -282,6 +284,28 @@ void Replicator::advance_commit(Replica& replica) {
   on_progress_(replica);
 }
 
+// A mirror with a hung disk answers pings, and one with a long queue answers late, so it takes both
+// the wait and the mirror's own report.
+void Replicator::check_mirror_stall(Replica& replica, Time now) {
+  StreamProgress& progress = replica.get_progress();
+  const bool owes_write = progress.mirror_durable_sequence < replica.get_stored().last_sequence;
+  // Confirmations of reads need no flush, so they are no progress of a write.
+  const std::pair position(progress.mirror_durable_sequence,
+                           owes_write ? 0 : replica.get_received_confirmation());
+  if (!owes_write && !replica.is_confirmation_pending()) {
+    progress.mirror_awaited_since.reset();
+  } else if (!progress.mirror_awaited_since || position != progress.mirror_position) {
+    progress.mirror_awaited_since = now;
+    progress.mirror_position = position;
+  }
+  const bool is_stalled = progress.mirror_awaited_since &&
+                          now - *progress.mirror_awaited_since >= kMirrorStallTimeout &&
+                          replica.get_direct_link()->is_peer_disk_slow();
+  if (std::exchange(progress.is_mirror_stalled, is_stalled) != is_stalled) {
+    replicas_.notify_change(replica.get_id());
+  }
+}
+
 // Runs only while writes flow. Sends trailing watermarks and feeds the failure detectors.
 void Replicator::check_active_replicas() {
   const Time now = runtime_.get_time();
@@ -304,6 +328,7 @@ void Replicator::check_active_replicas() {
       progress.sampled_sequence = stored.last_sequence;
       progress.sampled_at = now;
     }
+    check_mirror_stall(*replica, now);
     if (progress.mirror_durable_sequence < stored.last_sequence ||
         replica->is_confirmation_pending()) {
       replica->get_link()->expect_reply();

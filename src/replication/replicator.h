@@ -53,6 +53,7 @@ class Replicator {
   void handle_durable(Replica& replica, Sequence sequence);
   void advance_commit(Replica& replica);
   void check_active_replicas();
+  void check_mirror_stall(Replica& replica, Time now);
 
   Runtime& runtime_;
   Store& store_;

@@ -199,7 +199,11 @@ pb::NodeDescription Node::describe_node() const {
   return description;
 }
 
-bool Node::check_resigning() { return is_disk_slow_() || is_stopping_; }
+bool Node::check_resigning() {
+  const bool is_disk_slow = is_disk_slow_();
+  pairs_.report_disk_state(is_disk_slow);
+  return is_disk_slow || is_stopping_;
+}
 
 // The pair manager goes first: it sets the link and the degradation that the others read.
 void Node::update_replica(PairId id) {
@@ -242,7 +246,8 @@ void Node::handle_primary_message(NodeId sender, const pb::PeerMessage& message,
   if (message.has_write() || message.has_committed_sequence() || message.has_confirm() ||
       message.has_space_request()) {
     replicator_.handle_primary_message(message, std::move(payload));
-  } else if (message.has_sync_request() || message.has_unpaired() || message.has_config()) {
+  } else if (message.has_sync_request() || message.has_unpaired() || message.has_config() ||
+             message.has_is_sync_flushing()) {
     pairs_.handle_message(sender, message);
   } else if (message.has_delay_probe_ns()) {
     inbound_peers_.send(sender, message);
@@ -253,7 +258,8 @@ void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) 
   if (message.has_durable_sequence() || message.has_confirmed_number() ||
       message.has_space_grant()) {
     replicator_.handle_mirror_message(message);
-  } else if (message.has_sync_reply() || message.has_unpaired() || message.has_expected_sync_id()) {
+  } else if (message.has_sync_reply() || message.has_unpaired() || message.has_expected_sync_id() ||
+             message.has_is_sync_flushing()) {
     pairs_.handle_message(sender, message);
   } else if (message.has_delay_probe_ns()) {
     delay_prober_.handle_echo(sender, message.delay_probe_ns());

@@ -1,0 +1,111 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SlowDiskTest : public testing::Test, public ScriptedZone {
+ protected:
+  static constexpr ByteRange kBlock{0, kBlockSize};
+
+  void SetUp() override { ASSERT_TRUE(write_value(volume_, kBlock, 'a')); }
+
+  void set_flush_time(std::size_t index, Duration time) {
+    servers.at(index).medium->get_options().flush_latency = {time, time};
+  }
+  bool is_reported_degraded(std::size_t index) {
+    return !servers.at(index).report.degraded_replicas().empty();
+  }
+  void expect_replacement_of_hung_mirror(const PendingWrite& write) {
+    ASSERT_TRUE(world.run_until([&] { return is_reported_degraded(0); }, 5s));
+    EXPECT_TRUE(servers[0].report.degraded_replicas(0).has_waiting_writer());
+    grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    EXPECT_TRUE(find_replica(0)->is_degraded());
+    commit_epoch(0, 2, {0, 1, 2});
+    ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 2s));
+    EXPECT_TRUE((*write)->ok());
+  }
+
+  AttachedVolume& volume_ = open_client();
+};
+
+TEST_F(SlowDiskTest, PairFormsWhileThePrimaryFlushesSlowly) {
+  set_flush_time(0, 2s);
+  commit_epoch(0, 1, {0, 1});
+  world.run_for(10ms);
+  const PendingWrite write = start_write(volume_, kBlock, 'b');
+  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 20s));
+}
+
+TEST_F(SlowDiskTest, SyncThatWaitsForFlushesStartsNoCopy) {
+  set_flush_time(0, 1200ms);
+  set_flush_time(1, 1200ms);
+  commit_epoch(0, 1, {0, 1});
+  EXPECT_FALSE(world.run_until(
+      [&] { return find_replica(0)->is_degraded() || find_replica(1)->is_degraded(); }, 10s));
+  EXPECT_TRUE(find_replica(0)->is_paired());
+}
+
+TEST_F(SlowDiskTest, SyncThatWaitsForAHungDiskEndsInDegradation) {
+  servers[0].medium->get_options().is_hung = true;
+  commit_epoch(0, 1, {0, 1});
+  EXPECT_TRUE(world.run_until([&] { return is_reported_degraded(1); }, 5s));
+}
+
+TEST_F(SlowDiskTest, MirrorWithAHungDiskIsReplacedLikeALostOne) {
+  servers[1].medium->get_options().is_hung = true;
+  expect_replacement_of_hung_mirror(start_write(volume_, kBlock, 'b'));
+}
+
+TEST_F(SlowDiskTest, FirstWriteOfAClientAlsoExposesAFullMirror) {
+  force_new_attachment({0, 1});
+  world.run_for(1s);
+  servers[1].medium->get_options().is_full = true;
+  expect_replacement_of_hung_mirror(start_write(open_client(), kBlock, 'b'));
+}
+
+TEST_F(SlowDiskTest, MirrorWhoseDiskResumesNeedsNoCopy) {
+  servers[1].medium->get_options().is_hung = true;
+  const PendingWrite write = start_write(volume_, kBlock, 'b');
+  ASSERT_TRUE(world.run_until([&] { return is_reported_degraded(0); }, 5s));
+  servers[1].medium->get_options().is_hung = false;
+  world.run_for(1s);
+  EXPECT_TRUE(write->has_value());
+  EXPECT_FALSE(is_reported_degraded(0));
+}
+
+TEST_F(SlowDiskTest, CutoverOutlastsSlowFlushesOfItsSource) {
+  kill_server(1);
+  set_flush_time(0, 12s);
+  world.run_for(1s);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  EXPECT_TRUE(world.run_until([&] { return has_proposal(pb::Proposal::CUTOVER); }, 100s));
+  EXPECT_FALSE(has_proposal(pb::Proposal::UNSEAL));
+}
+
+TEST_F(SlowDiskTest, RegistrationIsKeptAliveUntilTheDiskCountsAsHung) {
+  int keepalive_count = 0;
+  world.get_fabric().set_observer([&](const sim::SentFrame& sent) {
+    pb::NodeToController message;
+    if (sent.receiver.role == Role::kController && sent.frame.parse_into(message) &&
+        message.has_query()) {
+      ++keepalive_count;
+    }
+  });
+  servers[3].medium->get_options().is_hung = true;
+  world.get_fabric().reset_connections(get_host(3));
+  world.run_for(2s);
+  EXPECT_GE(keepalive_count, 5);
+  world.run_for(3s);
+  keepalive_count = 0;
+  world.run_for(2s);
+  EXPECT_EQ(keepalive_count, 0);
+  world.get_fabric().set_observer({});
+}
+
+}  // namespace
+}  // namespace bulkhead
