@@ -19,6 +19,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Zone {{ $labels.zone }} has snapshots that no running member holds intact.
+      - alert: BulkheadServerAwaited
+        expr: max by (zone, awaited_server) (bulkhead_zone_awaiting_pairs) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            Volumes of zone {{ $labels.zone }} cannot serve without server {{ $labels.awaited_server }}.
+            Start it first.
       - alert: BulkheadAgentStalled
         expr: bulkhead_agent_longest_stall_seconds > 30
         labels: {severity: page}

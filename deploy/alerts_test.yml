@@ -32,6 +32,17 @@ tests:
           - {labels: '{alertname="BulkheadVolumesExposed",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadBlocksLost",zone="a"}', value: 1}
 
+  - name: awaited servers
+    interval: 30s
+    input_series:
+      - {series: 'bulkhead_zone_awaiting_pairs{zone="a",awaited_server="a-1"}', values: 3x4}
+      - {series: 'bulkhead_zone_awaiting_pairs{zone="b",awaited_server="b-1"}', values: 3 stale}
+    promql_expr_test:
+      - expr: group by (alertname, awaited_server) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="BulkheadServerAwaited",awaited_server="a-1"}', value: 1}
+
   - name: hosts
     interval: 1m
     input_series:

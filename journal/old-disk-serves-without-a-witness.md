@@ -47,7 +47,8 @@ all of the volume's data to go, and only an operator could discard it otherwise.
 
 - A forced removal is the operator's statement that the peer's data is gone. If it is not, and the remaining disk is old, that disk serves.
 - Two live clients of one attachment, as on a cloned host: the superseded one can verify an old disk that has forgotten its successor. Only the
-  members know of the succession.
+  members know of the succession. Recording each succession in etcd would make every new writer wait for a controller, and dropping the writer as a witness would
+  stop every attached volume whose other server is slow to return from a power loss. `SupersededWriterVerifiesAnOldDiskThatForgotItsSuccessor` is its expected failure.
 
 ## Cost
 
@@ -60,6 +61,7 @@ peers. A clean stop, and the exit of a peer, each log one record for every repli
 `WitnessTest` (servers), `WitnessPolicyTest` (controller) and `test_old_disks.py` (real processes) cover each witness, each false one, both roles and the
 remedy. `history.pml` no longer excuses an old disk, and has the controls `SERVE_WITHOUT_WITNESS`, `RECORD_STOP_WITHOUT_PROOF` and `IGNORE_REGISTRATION`.
 Three older controls stopped failing, because the witnesses now prevent what they inject; the model got an operator who removes a peer that still has its data, and they fail again.
+Three controls of the simulator likewise need `serve_without_witness` beside their own bug now. With that bug alone, 600 seeds each of the faults `last_batch_rot` and `old_disk,isolation` pass.
 
 The simulator used to suspend ten checks after `unwitnessed_old_disk`, and its operator promoted and discarded copies there. All of that is gone. Its operator forces
 the removal of a server that is lost for good if a peer waits for it.
