@@ -12,6 +12,7 @@ class SpaceGrantTest : public testing::Test, public ScriptedZone {
  protected:
   static constexpr std::uint64_t kLargeVolumeSize = 256 * kMiB;
   static constexpr ByteRange kFirst{0, kBlockSize};
+  static constexpr ByteRange kSecond{kMiB, kBlockSize};
 
   SpaceGrantTest()
       : ScriptedZone({.feature_level = FeatureLevel::kLevel2, .volume_size = kLargeVolumeSize}) {}
@@ -23,6 +24,7 @@ class SpaceGrantTest : public testing::Test, public ScriptedZone {
 
 TEST_F(SpaceGrantTest, MirrorTakesBackTheGrantOfAnIdlePair) {
   ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
+  ASSERT_TRUE(write_value(volume_, kSecond, 'a'));
   config.add_operations()->mutable_snapshot()->set_snapshot_id(1);
   publish_config({0, 1});
   ASSERT_TRUE(world.run_until([&] { return !get_store(1).list_snapshots(kVolumeId).empty(); }, 5s));
@@ -37,6 +39,14 @@ TEST_F(SpaceGrantTest, MirrorTakesBackTheGrantOfAnIdlePair) {
   ASSERT_TRUE(store.create_replica(kVolumeId + 1, store.get_free_bytes() - kept_bytes, "").ok());
   world.run_for(2s);
   EXPECT_FALSE(servers[1].report.is_snapshot_space_low());
+
+  // With a grant left, the primary would send this write, and the mirror would leave the pair.
+  ASSERT_TRUE(store.create_replica(kVolumeId + 2, store.get_free_bytes(), "").ok());
+  const PendingWrite write = start_write(volume_, kSecond, 'b');
+  world.run_for(2s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(find_replica(0)->is_paired());
+  EXPECT_TRUE(servers[0].snapshot_usage.is_waiting_for_space());
 }
 
 }  // namespace

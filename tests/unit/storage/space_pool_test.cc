@@ -200,29 +200,31 @@ TEST(SpacePoolTest, RequestEvictsOnlyTheLowestRankOfTheDisk) {
 }
 
 TEST(SpacePoolTest, RequestEvictsACacheBeforeAnotherShardsStandby) {
-  SimulatedPool pool(1);
-  for (const std::size_t shard : {1, 2}) {
-    ASSERT_TRUE(pool.create_replica(shard, PairId(1), 40 * kMiB).ok());
-    pool.fill_replica(shard, PairId(1), 1);
-    make_evictable(*pool.stores[shard], PairId(1), /*rank=*/shard == 1 ? 1 : 0);
+  for (const std::size_t standby_shard : {1, 2}) {
+    SimulatedPool pool(1);
+    for (const std::size_t shard : {1, 2}) {
+      ASSERT_TRUE(pool.create_replica(shard, PairId(1), 40 * kMiB).ok());
+      pool.fill_replica(shard, PairId(1), 1);
+      make_evictable(*pool.stores[shard], PairId(1), /*rank=*/shard == standby_shard ? 1 : 0);
+    }
+    ASSERT_TRUE(pool.stores[standby_shard]->set_replica_reserved(PairId(1), false).ok());
+    pool.world.run_for(std::chrono::milliseconds(200));
+    ASSERT_TRUE(pool.create_replica(0, PairId(2), 48 * kMiB).ok());
+    pool.world.run_for(std::chrono::seconds(10));
+    ASSERT_NE(pool.stores[standby_shard]->find_replica(PairId(1)), nullptr);
+    pool.expect_filled(standby_shard, PairId(1), 1);
   }
-  ASSERT_TRUE(pool.stores[1]->set_replica_reserved(PairId(1), false).ok());
-  pool.world.run_for(std::chrono::milliseconds(200));
-  ASSERT_TRUE(pool.create_replica(0, PairId(2), 48 * kMiB).ok());
-  pool.world.run_for(std::chrono::seconds(10));
-  ASSERT_NE(pool.stores[1]->find_replica(PairId(1)), nullptr);
-  pool.expect_filled(1, PairId(1), 1);
 }
 
 TEST(SpacePoolTest, BusyShardMergesItsOverlayForARequest) {
-  constexpr std::uint64_t kBusySize = 32 * kMiB;
+  constexpr std::uint64_t kBusySize = 40 * kMiB;
   SimulatedPool pool(1);
   ASSERT_TRUE(pool.create_replica(0, PairId(1), kBusySize).ok());
   pool.fill_replica(0, PairId(1), 1, kBlocksPerChunk);
   std::mt19937_64 random(1);
   const auto write_blocks = [&] {
-    for (int count = 0; count < 100; ++count)
-      pool.write(0, PairId(1), (random() % (kBusySize / kBlockSize) | 1U) * kBlockSize, {9});
+    for (int count = 0; count < 30; ++count)
+      pool.write(0, PairId(1), random() % (kBusySize / kChunkSize) * kChunkSize + kBlockSize, {9});
     ASSERT_TRUE(pool.flush(0));
   };
   for (int step = 0; step < 100; ++step) write_blocks();
