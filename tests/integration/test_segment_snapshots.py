@@ -150,6 +150,49 @@ def test_revert_of_a_degraded_snapshot_changes_no_segment(cluster: Cluster) -> N
     assert read_volume(cluster, "db") == data
 
 
+def test_revert_changes_no_segment_if_they_lack_the_space_together(
+    start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    cli, size = cluster.cli, 16 * MIB
+    cli.run("volume", "create", "db", "--zone", "a", "--size", size, "--segment-size", 4 * MIB)
+    cli.run("snapshot", "create", "db@empty")
+    data = generate_data(size)
+    write_range(connect_nbd(cluster.attach_volume("db")), data)
+    cli.run("volume", "detach", "db", "--force")
+    # A revert leaves all data to this snapshot alone. What remains free suffices for two segments.
+    cli.run("snapshot", "create", "db@full")
+    cluster.create_volume("other", 38 * MIB)
+    assert "unreserved space" in cli.run_failing("volume", "revert", "db@empty", *PERSISTENT)
+    assert read_volume(cluster, "db") == data
+
+
+@pytest.mark.parametrize("segment_size", ["0", "1MiB"])
+def test_recorded_revert_completes_after_a_loss_of_etcd(
+    cluster: Cluster, segment_size: str
+) -> None:
+    cli, data = cluster.cli, generate_data(4 * MIB)
+    volume = cli.run("volume", "create", "db", "--zone", "a", "--size", len(data),
+                     "--segment-size", segment_size)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, data)
+    cli.run("snapshot", "create", "db@one")
+    write_range(handle, b"n" * len(data))
+    cli.run("volume", "detach", "db", "--force")
+    cluster.set_budget("0")
+    cluster.pause_processes(mirror := volume["segments"][0]["mirror"])
+    error = cli.run_failing("volume", "revert", "db@one", "--retries", 0)
+    if "degraded" in error:
+        pytest.skip("the machine was so slow that the revert was refused before it was recorded")
+    assert "is recorded" in error
+    names = erase_etcd(cluster)
+    cluster.resume_processes(mirror)
+    cluster.start_processes(*names)
+
+    uri = cli.run("volume", "attach", "a/db", *PERSISTENT)["nbd_uri"]
+    assert read_range(connect_nbd(uri), len(data)) == data
+
+
 def test_snapshot_of_the_largest_segment_count(cluster: Cluster) -> None:
     create_volume(cluster, 1024 * MIB)
     write_range(connect_nbd(cluster.attach_volume("db")), b"e" * 8192, 1023 * MIB - 4096)
