@@ -105,10 +105,11 @@ void SegmentReconciler::reconcile_volume(VolumeId id) {
 
 void SegmentReconciler::propagate_record(const pb::VolumeRecord& volume) {
   const VolumeId id(volume.volume_id());
+  const pb::VolumeRecord source = make_segment_source(volume, zone_.feature_level);
   for (const pb::VolumeRecord* segment : zone_.volumes.list_segments(id)) {
     if (segment->is_unconfirmed() || is_up_to_date(*segment, volume)) continue;
     if (!configs_.is_changing(VolumeId(segment->volume_id()))) {
-      commit_record(update_segment(*segment, volume));
+      commit_record(update_segment(*segment, source));
     }
   }
   bool is_plan_applied = true;
@@ -116,7 +117,7 @@ void SegmentReconciler::propagate_record(const pb::VolumeRecord& volume) {
     const pb::VolumeRecord* segment = zone_.volumes.find(id + plan.index());
     is_plan_applied &= segment != nullptr && is_up_to_date(*segment, volume);
     if (segment == nullptr && !configs_.is_changing(id + plan.index())) {
-      commit_record(make_segment(volume, plan));
+      commit_record(make_segment(source, plan));
     }
   }
   if (volume.planned_segments().empty() || !is_plan_applied || configs_.is_changing(id)) return;

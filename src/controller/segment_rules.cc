@@ -32,6 +32,9 @@ void keep_pair_fields(const pb::VolumeRecord& pair, pb::VolumeRecord& record) {
   *record.mutable_request_fingerprints() = pair.request_fingerprints();
   *record.mutable_applied_requests() = pair.applied_requests();
   *record.mutable_planned_segments() = pair.planned_segments();
+  if (pair.attributes().has_labels() && !record.attributes().has_labels() &&
+      get_segment_index(pair) == 0)
+    *record.mutable_attributes()->mutable_labels() = pair.attributes().labels();
 }
 
 }  // namespace
@@ -78,6 +81,18 @@ pb::VolumeRecord update_segment(const pb::VolumeRecord& segment, const pb::Volum
   copy_snapshot_state(source, segment, record);
   apply_layout(record);
   return record;
+}
+
+pb::VolumeRecord make_segment_source(pb::VolumeRecord volume, FeatureLevel level) {
+  auto& plans = *volume.mutable_planned_segments();
+  plans.erase(
+      std::remove_if(plans.begin(), plans.end(), std::not_fn(&pb::PlannedSegment::is_promotion)),
+      plans.end());
+  volume.clear_applied_requests();
+  // An earlier controller would rebuild the volume's labels from a segment without them.
+  if (level >= FeatureLevel::kLevel3 && volume.attributes().has_labels())
+    volume.mutable_attributes()->clear_labels();
+  return volume;
 }
 
 // A segment that a resize adds has one block until the resize is committed, so that a rollback

@@ -376,5 +376,26 @@ TEST_F(SegmentsTest, TombstoneOfOneSegmentDeletesTheVolumeInARebuild) {
   EXPECT_EQ(count_replicas(), 0);
 }
 
+TEST_F(SegmentsTest, RecordOfASegmentKeepsNoMemoryForTheOtherSegments) {
+  create_segments(kGiB);
+  const VolumeTable& table = get_leader().controller.get_term()->get_zone().volumes;
+  EXPECT_LT(table.find(id_ + 1023)->SpaceUsedLong(), 2 * kKiB);
+}
+
+TEST_F(SegmentsTest, OnlyTheFirstSegmentHasTheLabelsAndARebuildKeepsThem) {
+  create_segments(2 * kMiB);
+  call_for_volume("volume {name: 'v'} update_volume {labels {entries {key: 'k' value: 'x'}}}");
+  world_.run_for(1s);
+  EXPECT_FALSE(get_stored_config(1).attributes().has_labels());
+  const auto first_configs = get_node(NodeId(1)).configs;
+  call_for_volume("volume {name: 'v'} update_volume {is_protected: true}");
+  world_.run_for(1s);
+  get_node(NodeId(1)).configs = get_node(NodeId(2)).configs = first_configs;
+  lose_etcd();
+  const pb::VolumeAttributes attributes = get_volume("v").config().attributes();
+  EXPECT_TRUE(attributes.is_protected());
+  EXPECT_EQ(attributes.labels().entries_size(), 1);
+}
+
 }  // namespace
 }  // namespace bulkhead
