@@ -181,9 +181,11 @@ void AdminService::create_volume(const AdminCallPointer& call) {
   if (zone_.may_lack_volumes()) return call->send_reply(make_unconfirmed_error(zone_));
   Result<std::vector<CloneSource>> sources = list_clone_sources(request, *record);
   if (!sources.ok()) return reply_after_confirmation(call, sources.status());
-  const Reservation reservation{1, get_charged_size(*record, get_volume_size(*record))};
+  const Reservation reservation{1, get_charged_size(*record, get_volume_size(*record)),
+                                record->has_layout() ? count_segments(record->layout()) - 1 : 0};
   Status quota_status = check_quota(request.quota(), request.tenant(), reservation);
   quota_status.Update(configs_.get_tombstones().check_quota(request.quota(), request.tenant()));
+  quota_status.Update(write_limiter_.check_request(request, runtime_.get_time()));
   if (!quota_status.ok()) return reply_after_confirmation(call, quota_status);
   record->set_volume_id(draw_volume_id(record->has_layout()));
   add_reservation(request.tenant(), reservation);
@@ -208,6 +210,8 @@ void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRe
       return finish_create(*call, reservation);
     }
     const VolumeId id(record.volume_id());
+    write_limiter_.charge_request(call->get_request(), record, zone_.feature_level,
+                                  runtime_.get_time());
     commit_volume(
         std::move(record), Priority::kBulk,
         [this, call, id, reservation, release_space = *std::move(release_space)]() mutable {
@@ -334,6 +338,17 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
       return reply_after_confirmation(call, status);
     }
   }
+  // What ends an attachment or a volume is never refused. It cannot be repeated without a call that
+  // can be.
+  const bool is_release = (request.has_detach_volume() &&
+                           (*planned)->attachment_number() != current.attachment_number() &&
+                           !current.attachment_secret().empty()) ||
+                          (*planned)->is_deleted() ||
+                          (is_soft_deleted(**planned) && !is_soft_deleted(current));
+  if (Status status = write_limiter_.check_request(request, runtime_.get_time());
+      !status.ok() && !is_release) {
+    return reply_after_confirmation(call, status);
+  }
   Reservation growth;
   if (request.has_undelete_volume())
     growth = {1, get_charged_size(current, get_volume_size(current))};
@@ -343,6 +358,7 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
       return call->send_reply(make_unconfirmed_error(zone_));
     }
     growth.size_bytes += get_charged_size(current, pair.size_bytes - pair.previous_size_bytes);
+    growth.segment_count += pair.previous_size_bytes == 0 ? 1 : 0;
   }
   const bool is_new_snapshot = request.has_change_snapshot() &&
                                request.change_snapshot().action() == pb::ChangeSnapshot::CREATE;
@@ -364,6 +380,7 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
   Result<Callback> release_space = space_.apply_plan(plan, **planned);
   if (!release_space.ok()) return refuse_growth(call, release_space.status());
   add_reservation(current.tenant(), growth);
+  write_limiter_.charge_request(request, **planned, zone_.feature_level, runtime_.get_time());
   if (new_name) claimed_names_.try_emplace(*new_name);
   commit_volume(
       **std::move(planned), Priority::kRequest,
@@ -710,6 +727,7 @@ Status AdminService::check_quota(const pb::Quota& quota, const std::string& tena
   if (const auto reservation = reservations_.find(tenant); reservation != reservations_.end()) {
     used.volume_count += reservation->second.volume_count;
     used.size_bytes += reservation->second.size_bytes;
+    used.segment_count = reservation->second.segment_count;
   }
   if (quota.volume_count() != 0 && addition.volume_count != 0 &&
       used.volume_count + addition.volume_count > quota.volume_count()) {
@@ -727,13 +745,17 @@ Status AdminService::check_quota(const pb::Quota& quota, const std::string& tena
         format_size(used.size_bytes),
         snapshot_bytes == 0 ? "" : ", " + format_size(snapshot_bytes) + " by snapshots");
   }
-  return {};
+  if (addition.segment_count == 0) return {};
+  BULKHEAD_RETURN_IF_ERROR(configs_.get_tombstones().check_segment_quota(quota, tenant));
+  return check_segment_quota(zone_.volumes, quota, tenant,
+                             used.segment_count + addition.segment_count);
 }
 
 void AdminService::add_reservation(const std::string& tenant, Reservation reservation) {
   if (reservation.size_bytes == 0) return;
   Reservation& total = reservations_[tenant];
   total.volume_count += reservation.volume_count;
+  total.segment_count += reservation.segment_count;
   total.size_bytes += reservation.size_bytes;
 }
 
@@ -741,6 +763,7 @@ void AdminService::remove_reservation(const std::string& tenant, Reservation res
   if (reservation.size_bytes == 0) return;
   Reservation& total = reservations_.at(tenant);
   total.volume_count -= reservation.volume_count;
+  total.segment_count -= reservation.segment_count;
   total.size_bytes -= reservation.size_bytes;
   if (total.size_bytes == 0) reservations_.erase(tenant);
 }

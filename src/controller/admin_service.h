@@ -8,6 +8,7 @@
 #include "controller/clone_planner.h"
 #include "controller/config_manager.h"
 #include "controller/operation_reconciler.h"
+#include "controller/record_quota.h"
 #include "controller/segment_reconciler.h"
 #include "controller/snapshot_reconciler.h"
 #include "controller/space_planner.h"
@@ -29,6 +30,7 @@ class AdminService {
   struct Reservation {
     std::uint64_t volume_count = 0;
     std::uint64_t size_bytes = 0;
+    std::uint64_t segment_count = 0;  // Besides each volume's first.
   };
   using VolumeName = std::pair<std::string, std::string>;  // Tenant and name.
 
@@ -93,6 +95,7 @@ class AdminService {
   // The name that each create under way has claimed, by the fingerprint of its idempotency key.
   std::map<std::uint64_t, VolumeName> creating_names_;
   std::map<std::string, Reservation> reservations_;
+  RecordWriteLimiter write_limiter_;
   bool is_storing_default_layout_ = false;
 };
 

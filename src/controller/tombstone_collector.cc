@@ -1,6 +1,8 @@
 #include "controller/tombstone_collector.h"
 
 #include "controller/etcd_keys.h"
+#include "controller/record_quota.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
@@ -19,18 +21,38 @@ TombstoneCollector::TombstoneCollector(Runtime& runtime, ZoneState& zone, NodeSe
 
 void TombstoneCollector::add_tombstone(const pb::VolumeRecord& record) {
   recent_.push_back({VolumeId(record.volume_id()), runtime_.get_time() + kRetention});
-  ++recent_counts_by_tenant_[record.tenant()];
+  ++get_recent_counts(record)[record.tenant()];
+}
+
+TombstoneCollector::CountsByTenant& TombstoneCollector::get_recent_counts(
+    const pb::VolumeRecord& record) {
+  return get_segment_index(record) == 0 ? recent_counts_by_tenant_
+                                        : recent_segment_counts_by_tenant_;
 }
 
 Status TombstoneCollector::check_quota(const pb::Quota& quota, const std::string& tenant) const {
   const auto count = recent_counts_by_tenant_.find(tenant);
   const std::uint64_t limit = std::max(kMaxRecentCount, quota.volume_count());
-  const bool has_quota = quota.volume_count() != 0 || quota.size_bytes() != 0;
-  if (!has_quota || count == recent_counts_by_tenant_.end() || count->second < limit) return {};
+  if (!has_quota(quota) || count == recent_counts_by_tenant_.end() || count->second < limit)
+    return {};
   return make_error(StatusCode::kOutOfRange,
                     "the tenant has used up its quota of {} deleted volumes in this zone, in which "
                     "each counts for an hour: wait, or reuse volumes",
                     limit);
+}
+
+Status TombstoneCollector::check_segment_quota(const pb::Quota& quota,
+                                               const std::string& tenant) const {
+  const auto count = recent_segment_counts_by_tenant_.find(tenant);
+  if (!has_quota(quota) || count == recent_segment_counts_by_tenant_.end() ||
+      count->second < get_segment_limit(quota)) {
+    return {};
+  }
+  return make_error(
+      StatusCode::kOutOfRange,
+      "the tenant has used up its quota of {} deleted segments in this zone, in which "
+      "each counts for an hour: wait, or create the volume without segments",
+      get_segment_limit(quota));
 }
 
 void TombstoneCollector::scan_tombstones() {
@@ -39,9 +61,9 @@ void TombstoneCollector::scan_tombstones() {
   for (std::size_t count = 0;
        count < kMaxScannedTombstoneCount && !recent_.empty() && recent_.front().expires_at <= now;
        ++count, recent_.pop_front()) {
-    const auto entry =
-        recent_counts_by_tenant_.find(zone_.volumes.find(recent_.front().id)->tenant());
-    if (--entry->second == 0) recent_counts_by_tenant_.erase(entry);
+    const pb::VolumeRecord& record = *zone_.volumes.find(recent_.front().id);
+    CountsByTenant& counts = get_recent_counts(record);
+    if (--counts.at(record.tenant()) == 0) counts.erase(record.tenant());
     expired_.push_back(recent_.front());
   }
   if (expired_.empty()) return;

@@ -24,6 +24,8 @@ class TombstoneCollector {
   void add_tombstone(const pb::VolumeRecord& record);
   // Whether the tenant may create a volume. A deletion is never refused.
   [[nodiscard]] Status check_quota(const pb::Quota& quota, const std::string& tenant) const;
+  // Whether it may create segments. Those after a volume's first count only here.
+  [[nodiscard]] Status check_segment_quota(const pb::Quota& quota, const std::string& tenant) const;
 
  private:
   struct Tombstone {
@@ -31,6 +33,9 @@ class TombstoneCollector {
     Time expires_at;
   };
 
+  using CountsByTenant = absl::flat_hash_map<std::string, std::uint64_t>;
+
+  CountsByTenant& get_recent_counts(const pb::VolumeRecord& record);
   void scan_tombstones();
   [[nodiscard]] bool is_needed(const Tombstone& tombstone, Time zone_synchronized_at);
 
@@ -39,7 +44,8 @@ class TombstoneCollector {
   NodeService& nodes_;
   std::deque<Tombstone> recent_;  // In order of expiry.
   std::deque<Tombstone> expired_;
-  absl::flat_hash_map<std::string, std::uint64_t> recent_counts_by_tenant_;
+  CountsByTenant recent_counts_by_tenant_;
+  CountsByTenant recent_segment_counts_by_tenant_;
   Timer timer_;
 };
 

@@ -77,7 +77,12 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
 
 Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes, Affinity& affinity) {
   bool has_shared_node = false;
+  bool has_full_node = false;
   const auto get_load = [&](const Node& node) -> std::optional<double> {
+    if (node.replicas.size() >= kMaxReplicasPerNode) {
+      has_full_node = true;
+      return std::nullopt;
+    }
     if (!affinity.shares_server(node)) return 0;
     has_shared_node = true;
     return std::nullopt;
@@ -89,6 +94,13 @@ Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes, A
       affinity.add_replica(zone_.get_node(*second));
       return Pair{*first, *second};
     }
+  }
+  if (has_full_node) {
+    return make_error(
+        StatusCode::kResourceExhausted,
+        "no 2 servers in different racks have {} free each and fewer than {} replicas "
+        "on a shard; choose a larger segment size, purge volumes or add servers",
+        format_size(size_bytes), kMaxReplicasPerNode);
   }
   if (has_shared_node) {
     return make_error(StatusCode::kResourceExhausted,
@@ -108,6 +120,7 @@ Result<VolumePlacer::Pair> VolumePlacer::select_allowed_pair(const pb::PlaceVolu
   for (const NodeId id : convert_integers<NodeId>(request.allowed_node_ids())) {
     const Node* node = zone_.find_node(id);
     if (node != nullptr && node->is_in_service() && node->cleared_for_volume_id == 0 &&
+        node->replicas.size() < kMaxReplicasPerNode &&
         node->space.get_free_bytes() >= request.size_bytes() && !affinity.shares_server(*node))
       nodes.push_back(node);
   }

@@ -14,6 +14,10 @@ namespace bulkhead::placement {
 // reserve, and what queued recoveries need.
 class VolumePlacer {
  public:
+  // A node with this many gets no new volume, because its reports and rejoins take time for each
+  // replica. It is half of what a store holds, which leaves the rest to recovery.
+  static constexpr std::size_t kMaxReplicasPerNode = 32'768;
+
   using Pair = std::array<NodeIndex, 2>;  // The primary, then the mirror.
 
   VolumePlacer(ZoneMap& zone, const RecoveryQueue& queue, NodeSelector& selector,

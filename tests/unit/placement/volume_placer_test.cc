@@ -58,5 +58,15 @@ TEST_F(VolumePlacerTest, AvoidsDownAndDrainingServers) {
   }
 }
 
+TEST_F(VolumePlacerTest, NodeWithTooManyReplicasGetsNoNewVolume) {
+  options_.server_count = 2;
+  auto& zone = create_zone();
+  for (std::size_t index = 0; index < VolumePlacer::kMaxReplicasPerNode; ++index)
+    ASSERT_TRUE(zone.create_volume({.size_bytes = kMiB}).ok());
+  zone.run_for(seconds(6));
+  EXPECT_THAT(get_message(zone.create_volume({.size_bytes = kMiB}).status()),
+              testing::HasSubstr("fewer than 32768 replicas"));
+}
+
 }  // namespace
 }  // namespace bulkhead::placement
