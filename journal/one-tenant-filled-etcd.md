@@ -1,0 +1,22 @@
+# One tenant's calls filled etcd
+
+**Found by** a tester of the outside dependencies.
+
+**How it showed.** A tenant changed the limits of four volumes with 1,024 segments in a loop. Each call wrote 7.6 MB, and etcd reached its
+quota, which stops failovers.
+
+**Cause.** Every segment's record repeated the volume's labels, etcd keeps revisions for up to ten minutes, and nothing limited the rate.
+
+**Fix.** From feature level 3, only the first segment has the labels. `RecordWriteLimiter` charges each change with the bytes of all records
+that it rewrites, and refuses a tenant that has passed 1 MiB/s after a burst of 128 MiB. Ending an attachment and deleting a volume are
+charged and never refused. A detach without effect can be refused, or a loop of those would have no limit.
+
+**Rejected.** Charging every published record would let a mass failover use up a tenant's allowance and block its attaches. A 503 would
+count towards the API's circuit breaker, and so fail other tenants' calls.
+
+**Cost.** Each segment's record still lists the snapshots, so a volume with 1,024 segments and hundreds of snapshots can be changed only
+about once a minute, and gets a snapshot less often. A label that only later segments' servers had stored is lost with etcd. The limit is for
+each tenant, so about a dozen of them at the limit together could still fill etcd.
+
+**Tests.** `RecordQuotaTest.TenantThatWritesTooMuchToEtcdIsRefusedAloneAndMayStillRelease`, and
+`SegmentsTest.OnlyTheFirstSegmentHasTheLabelsAndARebuildKeepsThem`.
