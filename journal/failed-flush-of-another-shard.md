@@ -25,5 +25,13 @@ requests for failures would turn every clean stop under load into a disk failure
 **Cost.** A log write waits for the requests that are already in flight on its disk, and for the threads that own them. A write that waits
 for a full file system does not delay it. On tmpfs, which has no cache, nothing waits.
 
+Durable 4 KiB writes a second over NBD, on two servers with four shards each, in three alternating runs of 5 s. The virtual machine had a load average
+of about 50 on 32 cores, so the figures are rough.
+
+| Load | Before | After |
+|---|---|---|
+| One volume, depth 1 | 985, 781, 505 | 917, 975, 1,021 |
+| Four volumes, depth 16 each | 16,631, 15,866, 15,121 | 9,725, 12,602, 12,980 |
+
 **Tests.** `FileDiskTest.FailedWriteOfOneShardFailsTheWritesAndFlushesOfAnother`, and `OverlappingWriteTest` for the order in which the success
 comes first.
