@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/segment_rules.h"
 #include "controller/snapshot_rules.h"
 #include "controller/snapshot_summary.h"
 #include "controller/zone_views.h"
@@ -10,7 +11,10 @@
 namespace bulkhead {
 namespace {
 
-constexpr std::size_t kMaxConfigsPerUpdate = 4096;
+constexpr std::size_t kUpdatePartSize = kMiB;
+// Further configs wait as ids until the node has read these bytes.
+constexpr std::size_t kMaxUnsentUpdateBytes = 8 * kMiB;
+constexpr Duration kUpdateRetryDelay = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -36,6 +40,10 @@ void NodeChannel::open(Connection& connection, const pb::Register& registration,
   registered.set_feature_level(to_number(zone_.feature_level));
   registered.mutable_down_node_ids()->Add(down_peer_ids_.begin(), down_peer_ids_.end());
   pb::ControllerToNode message;
+  // A server of an earlier release cannot receive fragments.
+  if (registered.ByteSizeLong() > kMaxMessageSize - kUpdatePartSize) {
+    for (pb::VolumeConfig& config : *registered.mutable_configs()) remove_unneeded_labels(config);
+  }
   *message.mutable_registered() = std::move(registered);
   connection.send(message);
 }
@@ -94,7 +102,6 @@ void NodeChannel::close() {
 
 void NodeChannel::push_config(VolumeId id) {
   if (connection_ == nullptr) return;
-  if (unsent_volume_ids_.size() >= kMaxConfigsPerUpdate) flush();
   unsent_volume_ids_.insert(id);
   schedule_flush();
 }
@@ -167,27 +174,43 @@ void NodeChannel::flush() {
   }
 }
 
+std::size_t NodeChannel::add_config(VolumeId id, pb::ConfigUpdate& update) {
+  const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
+  record_sent_version(id, record);
+  if (record == nullptr) return 0;
+  pb::VolumeConfig& config = *update.add_configs();
+  fill_stored_config(zone_, *record, config);
+  std::size_t size = config.ByteSizeLong();
+  if (record->has_snapshots()) {
+    *update.add_snapshot_plans() =
+        plan_snapshots(*record, node_id_, zone_.snapshots.get_report(id, node_id_));
+    size += update.snapshot_plans().rbegin()->ByteSizeLong();
+  }
+  if (is_member(*record, node_id_)) {
+    push_liveness(zone_.nodes.get_node(get_peer_id(*record, node_id_)));
+    push_absence(get_peer_id(*record, node_id_));
+  } else if (!record->is_deleted() && is_volume_unavailable(zone_, *record)) {
+    update.add_unavailable_volume_ids(id);
+  }
+  return size;
+}
+
+// Only the last part has the new number, so that a fence waits for all of them.
 void NodeChannel::send_update() {
   pb::ControllerToNode message;
   pb::ConfigUpdate& update = *message.mutable_update();
-  update.set_number(++sent_update_number_);
-  update.set_feature_level(to_number(zone_.feature_level));
-  for (const VolumeId id : std::exchange(unsent_volume_ids_, {})) {
-    const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
-    record_sent_version(id, record);
-    if (record == nullptr) continue;
-    fill_stored_config(zone_, *record, *update.add_configs());
-    if (record->has_snapshots()) {
-      *update.add_snapshot_plans() =
-          plan_snapshots(*record, node_id_, zone_.snapshots.get_report(id, node_id_));
-    }
-    if (is_member(*record, node_id_)) {
-      push_liveness(zone_.nodes.get_node(get_peer_id(*record, node_id_)));
-      push_absence(get_peer_id(*record, node_id_));
-    } else if (!record->is_deleted() && is_volume_unavailable(zone_, *record)) {
-      update.add_unavailable_volume_ids(id);
-    }
+  while (true) {
+    if (connection_->get_unsent_bytes() > kMaxUnsentUpdateBytes && !unsent_volume_ids_.empty())
+      return flush_timer_.start(kUpdateRetryDelay, [this] { flush(); });
+    update.set_feature_level(to_number(zone_.feature_level));
+    for (std::size_t size = 0; size < kUpdatePartSize && !unsent_volume_ids_.empty();)
+      size += add_config(unsent_volume_ids_.extract(unsent_volume_ids_.begin()).value(), update);
+    if (unsent_volume_ids_.empty()) break;
+    update.set_number(sent_update_number_);
+    connection_->send(message);
+    update.Clear();
   }
+  update.set_number(++sent_update_number_);
   for (const VolumeId id : std::exchange(unsent_discarded_ids_, {})) {
     update.add_discarded_volume_ids(id);
   }
@@ -210,6 +233,7 @@ void NodeChannel::send_update() {
 
 void NodeChannel::send_lease(std::uint64_t heartbeat_number, Time received_at) {
   flush();
+  if (!unsent_volume_ids_.empty()) return;
   // The node times the lease from sending the heartbeat, which was earlier.
   lease_expires_at_ = std::max(lease_expires_at_, received_at + add_clock_drift(kLeaseTerm));
   pb::ControllerToNode message;
@@ -221,7 +245,8 @@ void NodeChannel::send_lease(std::uint64_t heartbeat_number, Time received_at) {
 
 void NodeChannel::handle_acknowledgement(std::uint64_t update_number) {
   acknowledged_update_number_ = std::min(update_number, sent_update_number_);
-  if (acknowledged_update_number_ == sent_update_number_) synchronized_at_ = runtime_.get_time();
+  if (acknowledged_update_number_ == sent_update_number_ && unsent_volume_ids_.empty())
+    synchronized_at_ = runtime_.get_time();
   if (!fences_.empty()) complete_fences();
 }
 
@@ -260,7 +285,7 @@ void NodeChannel::record_sent_version(VolumeId id, const pb::VolumeRecord* recor
   if (record == nullptr || record->version() != awaited.version) {
     awaited_versions_.erase(found);
   } else if (!awaited.update_number) {
-    awaited.update_number = sent_update_number_;
+    awaited.update_number = sent_update_number_ + 1;
   }
 }
 

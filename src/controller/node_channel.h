@@ -45,7 +45,8 @@ class NodeChannel {
   void push_absence(NodeId peer_id);
   void push_feature_level();
 
-  // The caller has confirmed its leadership since `received_at`. The stream must be open.
+  // The caller has confirmed its leadership since `received_at`. The stream must be open. No
+  // lease is sent while earlier configs wait for the connection.
   void send_lease(std::uint64_t heartbeat_number, Time received_at);
   void handle_acknowledgement(std::uint64_t update_number);
   void release_lease();
@@ -79,6 +80,8 @@ class NodeChannel {
   std::optional<pb::AbsentNode> take_new_absence(NodeId peer_id);
   void schedule_flush();
   void flush();
+  // Returns the size of what it has added.
+  std::size_t add_config(VolumeId id, pb::ConfigUpdate& update);
   void send_update();
   void complete_fences();
 

@@ -309,6 +309,14 @@ ZoneTest::ControllerProcess& ZoneTest::get_leader() {
   return controllers_[0].controller.is_serving() ? controllers_[0] : controllers_[1];
 }
 
+void ZoneTest::set_node_capacity(std::uint64_t capacity_bytes) {
+  for (FakeNode& node : nodes_) {
+    node.description.set_capacity_bytes(capacity_bytes);
+    node.reconnect();
+  }
+  world_.run_for(1s);
+}
+
 void ZoneTest::replace_leader() {
   get_leader().controller.stop([] {});
   world_.run_for(3s);

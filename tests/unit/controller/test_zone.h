@@ -131,6 +131,7 @@ class ZoneTest : public testing::Test {
   FakeNode& get_node(NodeId id) { return nodes_.at(id - 1); }
   ControllerProcess& get_leader();
   void replace_leader();
+  void set_node_capacity(std::uint64_t capacity_bytes);
   // Returns the time until `predicate` holds, and expects that it does.
   Duration wait_until(absl::FunctionRef<bool()> predicate);
 
