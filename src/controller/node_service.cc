@@ -149,6 +149,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   registered.set_previous_incarnation(node.record.issued_incarnation());
   node.record.set_issued_incarnation(node.record.issued_incarnation() + 1);
   session.incarnation = node.record.issued_incarnation();
+  if (registration.is_restart()) node.record.set_start_incarnation(session.incarnation);
   session.phase = Phase::kRegistering;
   detector_.record_registration();
   registered.set_incarnation(session.incarnation);

@@ -338,9 +338,11 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     pb::NodeStatus& entry =
         node.record.is_replaced() ? replaced_nodes.emplace_back() : *status.add_nodes();
     *entry.mutable_description() = node.record.description();
-    entry.set_is_up(node.is_up());
+    // Until the first heartbeat of a new process, the liveness is that of its predecessor.
+    entry.set_is_up(node.is_up() &&
+                    node.record.mark().incarnation() >= node.record.start_incarnation());
     entry.set_is_resigning(node.is_up() && node.is_resigning);
-    entry.set_incarnation(node.record.mark().incarnation());
+    entry.set_incarnation(node.record.start_incarnation());
     entry.set_primary_count(usage.primary_count);
     entry.set_mirror_count(usage.volume_ids.size() - usage.primary_count);
     entry.set_provisioned_bytes(usage.size_bytes);

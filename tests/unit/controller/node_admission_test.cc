@@ -141,5 +141,19 @@ TEST_F(NodeAdmissionTest, ServerRetiresExactlyTheNodesThatItNoLongerLists) {
   EXPECT_TRUE(is_in_service(NodeId(5)));
 }
 
+TEST_F(NodeAdmissionTest, ListedIncarnationChangesOnlyWithARestart) {
+  const auto get_incarnation = [&] { return get_zone_status().nodes(0).incarnation(); };
+  const std::uint64_t incarnation = get_incarnation();
+  FakeNode& node = get_node(NodeId(1));
+  node.reconnect();
+  replace_leader();
+  world_.run_for(3s);
+  EXPECT_EQ(get_incarnation(), incarnation);
+  node.is_restart = true;
+  node.reconnect();
+  world_.run_for(3s);
+  EXPECT_NE(get_incarnation(), incarnation);
+}
+
 }  // namespace
 }  // namespace bulkhead
