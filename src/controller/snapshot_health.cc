@@ -62,7 +62,7 @@ void add_last_snapshot_volumes(const ZoneState& zone, const pb::ListNodes& reque
   const auto is_selected = [&](NodeId id) { return node_ids.contains(id); };
   for (const auto& [id, pair] : zone.snapshots.get_degraded_pairs()) {
     // A new leader may not have heard yet what the member holds.
-    const auto is_unreported_member = [&](NodeId node_id) {
+    const auto is_unreported_member = [&, id = id](NodeId node_id) {
       return !zone.nodes.find(node_id)->is_presumed_down() &&
              zone.volumes.get_node_usage(node_id).volume_ids.contains(id) &&
              !zone.snapshots.get_reports(id).contains(node_id);
