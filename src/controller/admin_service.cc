@@ -529,6 +529,10 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
     }
     return call->send_reply(make_volume_reply(request, *record));
   }
+  if (record != nullptr && has_seen_lost_handover(*record, request.locate_volume()) &&
+      has_latest_attachment(*record)) {
+    return raise_attachment_number(call, get_owner_id(*record));
+  }
   // A refusal ends the attachment for good, and only a node's registration reveals a loss of etcd.
   const auto is_up = [](const auto& entry) { return entry.second.is_up(); };
   const bool has_no_records = zone_.volumes.get_record_count() == 0;
@@ -539,6 +543,18 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this attachment"));
   }
   reply_after_confirmation(call, absl::PermissionDeniedError("the attachment has ended"));
+}
+
+void AdminService::raise_attachment_number(const AdminCallPointer& call, VolumeId id) {
+  const pb::VolumeRecord* current = zone_.volumes.find(id);
+  if (current == nullptr || find_unconfirmed_pair(zone_.volumes, *current) != nullptr ||
+      configs_.is_changing(id) || !is_propagated(zone_.volumes, *current) ||
+      !has_seen_lost_handover(*current, call->get_request().locate_volume())) {
+    return call->send_reply(absl::UnavailableError("etcd has no record of this attachment"));
+  }
+  pb::VolumeRecord record = *current;
+  skip_lost_handover(record);
+  commit_volume(std::move(record), Priority::kRequest, [this, call] { locate_volume(call); });
 }
 
 // Only a rebuild can have lost an attach, and no server has it once that is accepted. A member with

@@ -60,6 +60,8 @@ class AdminService {
   // Takes one step, and then locates the volume again.
   void grant_write_access(const AdminCallPointer& call, const pb::VolumeRecord& current);
   void handle_kept_copy_call(const AdminCallPointer& call);
+  // For a client that has seen a lost handover. Then locates the volume again.
+  void raise_attachment_number(const AdminCallPointer& call, VolumeId id);
   [[nodiscard]] bool has_latest_attachment(const pb::VolumeRecord& record) const;
   void remove_server(const AdminCallPointer& call);
   void set_default_layout(const AdminCallPointer& call);

@@ -1,6 +1,5 @@
 #include "controller/hint_manager.h"
 
-#include "common/injected_bug.h"
 #include "controller/completion_counter.h"
 #include "controller/snapshot_summary.h"
 #include "protocol/error.h"
@@ -97,9 +96,7 @@ void HintManager::store_second_copy(VolumeId id, NodeId member_id,
               });
 }
 
-bool HintManager::can_store_hints() const {
-  return zone_.feature_level >= FeatureLevel::kLevel3 && !is_bug_injected("skip_hints");
-}
+bool HintManager::can_store_hints() const { return zone_.feature_level >= FeatureLevel::kLevel3; }
 
 void HintManager::push_config(VolumeId id, const NodeSet& node_ids, NodesCallback on_done) {
   const auto acknowledged_ids = std::make_shared<NodeSet>();

@@ -1,8 +1,14 @@
 #include "controller/migration_rules.h"
 
 #include "controller/volume_rules.h"
+#include "protocol/client_config.h"
 
 namespace bulkhead {
+namespace {
+
+constexpr std::uint64_t kMaxLostRoleSwapCount = 2;
+
+}  // namespace
 
 bool is_migration_peer(const pb::VolumeRecord& record, const pb::AttachVolume& attach) {
   const pb::Attachment::Peer& peer = record.attachment().peer();
@@ -66,6 +72,18 @@ void remove_migration_peer(pb::VolumeRecord& record) {
       .mutable_fence()
       ->set_host(record.attachment().peer().host());
   record.mutable_attachment()->clear_peer();
+}
+
+bool has_seen_lost_handover(const pb::VolumeRecord& record, const pb::LocateVolume& locate) {
+  return locate.attachment_number() > record.attachment_number() &&
+         locate.attachment_number() <= record.attachment_number() + kMaxLostRoleSwapCount &&
+         find_client_role(record, locate.attachment_secret()) != ClientRole::kNone;
+}
+
+void skip_lost_handover(pb::VolumeRecord& record) {
+  record.set_change_count(record.change_count() + 1);
+  record.set_attachment_number(record.attachment_number() + kMaxLostRoleSwapCount + 1);
+  record.mutable_attachment()->set_number(record.attachment_number());
 }
 
 }  // namespace bulkhead

@@ -21,4 +21,10 @@ void swap_migration_roles(pb::VolumeRecord& record);
 // Keeps the attachment number, so the holder's I/O is not interrupted.
 void remove_migration_peer(pb::VolumeRecord& record);
 
+// Whether `locate` has a valid secret and the number of a handover, or of its hand-back too, that
+// `record` lacks. A loss of etcd undoes those while they are pending.
+bool has_seen_lost_handover(const pb::VolumeRecord& record, const pb::LocateVolume& locate);
+// The hosts keep their roles. A client never returns to a lower attachment number.
+void skip_lost_handover(pb::VolumeRecord& record);
+
 }  // namespace bulkhead

@@ -310,8 +310,7 @@ bool ZoneRebuilder::has_current_members(const Volume& volume) const {
   const NodeId primary_id(volume.record.primary_node_id());
   const NodeId mirror_id(volume.record.mirror_node_id());
   const auto can_vouch = [&](NodeId id) {
-    return volume.is_unsealed_holder(id) &&
-           (!volume.restarted_holder_ids.contains(id) || is_bug_injected("trust_restarted_member"));
+    return volume.is_unsealed_holder(id) && !volume.restarted_holder_ids.contains(id);
   };
   return can_vouch(primary_id) && can_vouch(mirror_id) &&
          !(unreserved_node_ids_.contains(primary_id) && unreserved_node_ids_.contains(mirror_id));

@@ -14,8 +14,9 @@ OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
 
 @pytest.fixture
 def pair_cluster(start_cluster):
-    """It has no third server, so only a rejoin restores the volume "data"."""
-    cluster = start_cluster(servers_per_zone=2, agents=2)
+    """Its third server is drained and only stores hints, so only a rejoin restores "data"."""
+    cluster = start_cluster(servers_per_zone=3, agents=2)
+    cluster.cli.run("server", "drain", "a-server-3", "--zone", "a")
     cluster.create_volume("data")
     return cluster
 
@@ -78,10 +79,9 @@ def fail_over(cluster):
 def test_read_waits_for_a_write_that_only_the_absent_member_may_hold(pair_cluster, is_detached):
     uri = pair_cluster.attach_volume("data")
     write_range(connect_nbd(uri), OLD_BLOCK)
-    mirror = pair_cluster.get_volume("data")["mirror"]
+    primary, mirror = (pair_cluster.get_volume("data")[role] for role in ("primary", "mirror"))
     pair_cluster.pause_processes(mirror)
     with submit_write(uri) as connection:
-        (primary,) = {server.name for server in pair_cluster.list_processes("server")} - {mirror}
         pair_cluster.kill_processes(primary, mirror)
         pair_cluster.start_processes(mirror)
         wait_until(lambda: pair_cluster.get_volume("data")["primary"] == mirror, "the failover")
@@ -123,7 +123,7 @@ def test_closed_connections_with_waiting_writes_keep_nobody_out(pair_cluster):
 def test_log_names_the_servers_that_a_request_waits_for(pair_cluster):
     uri = pair_cluster.attach_volume("data")
     write_range(connect_nbd(uri), OLD_BLOCK)
-    servers = pair_cluster.list_processes("server")
+    servers = pair_cluster.list_processes("server")[:2]
     pair_cluster.kill_processes(*(server.name for server in servers))
     with submit_write(uri):
         wait_until(lambda: all(

@@ -151,6 +151,17 @@ TEST_F(HintTest, ClientOfALostAttachGetsAnError) {
   EXPECT_EQ(locate_attachment(attached), StatusCode::kPermissionDenied);
 }
 
+TEST_F(HintTest, SourceThatHasSeenALostHandoverKeepsItsAttachment) {
+  pb::VolumeConfig source = call_for_volume(kAttach).config();
+  call_for_volume("volume {name: 'v'} attach_volume {host: 'd' agent_id: 'b' is_migration: true}");
+  lose_etcd();
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  source.set_attachment_number(source.attachment_number() + 1);
+  EXPECT_EQ(locate_attachment(source), StatusCode::kOk);
+  EXPECT_GT(get_volume("v").config().attachment_number(), source.attachment_number());
+  EXPECT_EQ(get_volume("v").agent_id(), "a");
+}
+
 TEST_F(HintTest, DeletionWaitsWhileBothMembersMayRun) {
   cut_off_nodes({1, 2});
   EXPECT_EQ(get_reason(call(kPurge).status()), pb::Error::OPERATION_PENDING);
