@@ -32,7 +32,8 @@ struct ClientContext {
   Network& network;
   // Ids are never reused, so a late message matches nothing.
   std::uint64_t last_request_id = 0;
-  pb::ClientMessage io_message;  // Reused, to save an allocation for each request.
+  Time congested_at = Time::min();  // See NodeLink.
+  pb::ClientMessage io_message;     // Reused, to save an allocation for each request.
   std::map<std::pair<std::string, VolumeId>, VolumeSession*> sessions;
   std::map<std::tuple<std::string, std::string, LinkPurpose>, std::weak_ptr<NodeLink>> links;
   std::map<std::pair<std::string, std::vector<std::string>>, VolumeLocator> locators;

@@ -19,6 +19,8 @@ constexpr Duration kSilenceTimeout = milliseconds(850);
 constexpr Duration kMaxSilenceTimeout = seconds(16);
 // Behind a proxy, which hides its progress, a request of this size can take over kSilenceTimeout.
 constexpr std::uint64_t kLargeRequestSize = 64 * kKiB;
+// A full link drops packets, and one connection may then wait for several retransmissions in a row.
+constexpr Duration kCongestedSilenceTimeout = seconds(5);
 // Leaves time for a node that is busy with the TLS handshakes of many clients.
 constexpr Duration kFirstReplyTimeout = seconds(4);
 
@@ -29,10 +31,11 @@ constexpr std::uint64_t kLongAttemptInterval = 16;
 
 }  // namespace
 
-NodeLink::NodeLink(Runtime& runtime, Network& network, std::string zone, std::string address,
-                   std::string session_key)
+NodeLink::NodeLink(Runtime& runtime, Network& network, Time& congested_at, std::string zone,
+                   std::string address, std::string session_key)
     : runtime_(runtime),
       network_(network),
+      congested_at_(congested_at),
       zone_(std::move(zone)),
       address_(std::move(address)),
       session_key_(std::move(session_key)),
@@ -153,6 +156,21 @@ void NodeLink::start_silence_timer(Duration delay) {
   silence_timer_.start(delay, [this] { check_silence(); });
 }
 
+bool NodeLink::is_host_congested() const {
+  return runtime_.get_time() < congested_at_ + kCongestedSilenceTimeout;
+}
+
+Time NodeLink::get_congestion_deadline() const {
+  return is_host_congested() ? std::min(suspected_at_, congested_at_) + kCongestedSilenceTimeout
+                             : Time::min();
+}
+
+Duration NodeLink::get_silence_timeout() const {
+  if (!is_ready_) return kFirstReplyTimeout;
+  return is_host_congested() ? std::max(silence_timeout_, kCongestedSilenceTimeout)
+                             : silence_timeout_;
+}
+
 // Counts intervals instead of reading the clock, which keeps the clock off the I/O path and makes
 // a pause of this process count as only one interval.
 void NodeLink::check_silence() {
@@ -169,8 +187,7 @@ void NodeLink::check_silence() {
     return set_state(true, false);
   }
   if (std::exchange(silence_, Silence::kOverdue) == Silence::kPinged) overdue_duration_ = {};
-  const Duration remainder =
-      (is_ready_ ? silence_timeout_ : kFirstReplyTimeout) - overdue_duration_;
+  const Duration remainder = get_silence_timeout() - overdue_duration_;
   if (remainder > Duration::zero()) {
     const Duration delay = is_ready_ ? std::min(remainder, kSilenceInterval) : remainder;
     overdue_duration_ += delay;
@@ -185,6 +202,7 @@ void NodeLink::check_silence() {
 
 void NodeLink::set_state(bool is_ready, bool is_suspect) {
   if (is_ready == is_ready_ && is_suspect == is_suspect_) return;
+  if (is_suspect && !is_suspect_) suspected_at_ = runtime_.get_time();
   is_ready_ = is_ready;
   is_suspect_ = is_suspect;
   for (const auto& [volume_id, subscriber] : subscribers_) subscriber->handle_link_change(*this);

@@ -29,9 +29,10 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
     ~Subscriber() = default;
   };
 
-  // See ConnectOptions for `session_key`.
-  NodeLink(Runtime& runtime, Network& network, std::string zone, std::string address,
-           std::string session_key);
+  // See ConnectOptions for `session_key`. A client's links share `congested_at`, the last time at
+  // which a ping on any of them waited behind data that advanced.
+  NodeLink(Runtime& runtime, Network& network, Time& congested_at, std::string zone,
+           std::string address, std::string session_key);
 
   void subscribe(VolumeId volume_id, Subscriber& subscriber);
   void unsubscribe(VolumeId volume_id) { subscribers_.erase(volume_id); }
@@ -52,8 +53,8 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // Whether the connection has failed, or a ping is overdue and no data ahead of it advances.
   [[nodiscard]] bool is_suspect() const { return is_suspect_; }
-  // When a ping was last seen to wait behind data that advanced.
-  [[nodiscard]] Time get_congested_at() const { return congested_at_; }
+  // Until then, congestion of this host's link explains why the node is suspect.
+  [[nodiscard]] Time get_congestion_deadline() const;
   // Whether the last connection has failed while somebody waits for the next.
   [[nodiscard]] bool is_down() const { return failure_count_ > 0 && waiter_count_ > 0; }
   // Why the link is suspect or not ready.
@@ -71,11 +72,14 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   void handle_pong();
   void handle_failure(const Status& status);
   void start_silence_timer(Duration delay);
+  [[nodiscard]] bool is_host_congested() const;
+  [[nodiscard]] Duration get_silence_timeout() const;
   void check_silence();
   void set_state(bool is_ready, bool is_suspect);
 
   Runtime& runtime_;
   Network& network_;
+  Time& congested_at_;
   std::string zone_;
   std::string address_;
   std::string session_key_;
@@ -92,7 +96,7 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   Duration silence_timeout_;
   Duration overdue_duration_{};
   TransferMonitor transfer_monitor_;
-  Time congested_at_ = Time::min();
+  Time suspected_at_;
   bool has_sent_large_request_ = false;  // Since the last I/O reply.
   // The deadlines of the pings without an answer, in order. Time::max() if a ping has none.
   std::deque<Time> ping_deadlines_;

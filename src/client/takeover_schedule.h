@@ -12,10 +12,8 @@ namespace bulkhead {
 // silence starts afresh, and within one a takeover that has not helped postpones the next.
 class TakeoverSchedule {
  public:
-  // Until `congested_at`, the wait was behind other data on the primary's connection.
-  [[nodiscard]] Time get_due_time(Time silent_since, Time congested_at = Time::min()) const {
-    const Duration extra_delay = silent_since == silent_since_ ? extra_delay_ : Duration();
-    return std::max(silent_since + extra_delay, congested_at) + kFirstDelay;
+  [[nodiscard]] Time get_due_time(Time silent_since) const {
+    return silent_since + kFirstDelay + (silent_since == silent_since_ ? extra_delay_ : Duration());
   }
 
   void record_request(Time silent_since) {

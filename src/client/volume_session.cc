@@ -395,9 +395,9 @@ void VolumeSession::send_watch(MemberRoute& route, bool requests_takeover) {
 bool VolumeSession::should_request_takeover() {
   const std::optional<Time> silent_since = progress_.get_silent_since();
   if (!silent_since || !primary_->get_link().is_suspect()) return false;
-  const Duration delay =
-      takeovers_.get_due_time(*silent_since, primary_->get_link().get_congested_at()) -
-      context_.runtime.get_time();
+  const Duration delay = std::max(takeovers_.get_due_time(*silent_since),
+                                  primary_->get_link().get_congestion_deadline()) -
+                         context_.runtime.get_time();
   if (delay > Duration::zero()) {
     takeover_timer_.start(delay, [this] { advance(); });
     return false;
