@@ -453,7 +453,9 @@ void VolumeSession::locate_if_due() {
   query_->credentials.set_wait_ms(
       to_milliseconds(context_.runtime.get_time() - *progress_.get_stalled_since()));
   query_->credentials.set_has_waiting_writer(queue_.has_write());
-  query_->credentials.set_is_primary_unreachable(primary_->get_link().is_suspect());
+  query_->credentials.set_is_primary_unreachable(
+      primary_->get_link().is_suspect() &&
+      context_.runtime.get_time() >= primary_->get_link().get_congestion_deadline());
   has_reported_stall_ = true;
   end_of_stall_report_.reset();
   query_->on_done = [this](const Result<pb::VolumeConfig>& config) { handle_located(config); };
