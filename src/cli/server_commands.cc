@@ -62,13 +62,14 @@ Status remove_server(const CliSession& session) {
       "Run `bulkhead server drain {} --zone {}` and stop the server. Use --force only if it is "
       "powered off and lost for good.",
       quote_for_shell(name), session.get_zone());
+  // Before the removal, which may resume a rebuild and so suspend all calls.
+  BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
   BULKHEAD_RETURN_IF_ERROR(
       add_remedy(session.api.call({"DELETE", get_server_target(session, name) + query}),
                  StatusCode::kFailedPrecondition, remedy)
           .status());
-  const auto list = session.api.probe({"GET", session.get_zone_target("/servers")});
-  if (const json* server = list.ok() ? find_by_name(list->at("servers"), name) : nullptr;
-      server != nullptr && get_up_shard_count(*server) > 0) {
+  if (const json* server = find_by_name(list.at("servers"), name);
+      server != nullptr && !server->at("is_up") && get_up_shard_count(*server) > 0) {
     return print_result(session.arguments, {{"name", name}},
                         fmt::format("Removed the failed disks of {}, which keeps running.", name));
   }
