@@ -94,10 +94,15 @@ bool is_ever_slow_with_merged_flushes(Duration time_per_mebibyte) {
   FlushMergingDisk disk(process, time_per_mebibyte);
   MonitoredDisk monitored(process, disk);
   const Buffer data = Buffer::allocate_zeroed(kMiB);
-  std::function<void(const Status&)> start_write = [&](const Status&) {
-    monitored.write(0, {data}, Disk::Durability::kDurable, start_write);
+  int outstanding_count = 0;
+  std::function<void()> start_writes = [&] {
+    for (; outstanding_count < 48; ++outstanding_count) {
+      monitored.write(0, {data}, Disk::Durability::kDurable, [&](const Status&) {
+        if (--outstanding_count == 0) start_writes();
+      });
+    }
   };
-  for (int index = 0; index < 48; ++index) start_write({});
+  start_writes();
   for (int round = 0; round < 120; ++round) {
     world.run_for(250ms);
     if (monitored.check_slowness()) return true;

@@ -38,7 +38,13 @@ TEST_F(SlowDiskTest, PairFormsWhileThePrimaryFlushesSlowly) {
   commit_epoch(0, 1, {0, 1});
   world.run_for(10ms);
   const PendingWrite write = start_write(volume_, kBlock, 'b');
-  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 20s));
+  // Like other volumes' writes, this leaves something for every flush to wait for.
+  Store& store = *servers[0].shard->get_store();
+  for (int round = 0; round < 200; ++round) {
+    store.set_node_metadata(std::string(store.get_node_metadata()));
+    world.run_for(100ms);
+  }
+  EXPECT_TRUE(write->has_value());
 }
 
 TEST_F(SlowDiskTest, SyncThatWaitsForFlushesStartsNoCopy) {
