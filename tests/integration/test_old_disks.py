@@ -50,6 +50,15 @@ class WrittenVolume:
 
         wait_until(has_remedy, f"the volume names {awaited_server}")
 
+    def restart_with_lost_write(self, damaged, intact, image_path):
+        """Only `intact`, which stays down, has the acknowledged NEW_BLOCK."""
+        self.cluster.kill_processes(*self.controllers)
+        self.save_disk(damaged, image_path)
+        write_range(self.handle, NEW_BLOCK)
+        self.cluster.kill_processes(damaged, intact, self.agent)
+        shutil.move(image_path, self.get_disk_path(damaged))
+        self.cluster.start_processes(damaged, self.agent, *self.controllers)
+
 
 @pytest.fixture
 def volume(start_cluster):
@@ -61,12 +70,7 @@ def test_old_disk_without_a_witness_waits_for_its_peer(volume, tmp_path, role):
     cluster = volume.cluster
     damaged = volume.members[role]
     intact = volume.mirror if role == "primary" else volume.primary
-    cluster.kill_processes(*volume.controllers)
-    volume.save_disk(damaged, tmp_path / "image")
-    write_range(volume.handle, NEW_BLOCK)
-    cluster.kill_processes(damaged, intact, volume.agent)
-    shutil.move(tmp_path / "image", volume.get_disk_path(damaged))
-    cluster.start_processes(damaged, volume.agent, *volume.controllers)
+    volume.restart_with_lost_write(damaged, intact, tmp_path / "image")
 
     wait_for_block = volume.start_read()
     assert wait_for_block(8) is None
@@ -77,6 +81,19 @@ def test_old_disk_without_a_witness_waits_for_its_peer(volume, tmp_path, role):
     cluster.start_processes(intact)
     assert wait_for_block(60) == NEW_BLOCK
     cluster.wait_for_health("db")
+
+
+def test_snapshot_of_an_old_disk_waits_and_has_the_acknowledged_write(volume, tmp_path):
+    cluster = volume.cluster
+    volume.restart_with_lost_write(volume.primary, volume.mirror, tmp_path / "image")
+    volume.wait_for_remedy(volume.mirror)
+    cluster.cli.run("volume", "detach", "a/db", "--force")
+    assert "is recorded" in cluster.cli.run_failing("snapshot", "create", "a/db@daily")
+
+    cluster.start_processes(volume.mirror)
+    clone = ("volume", "create", "clone", "--zone", "a", "--from-snapshot", "db@daily")
+    wait_until(lambda: cluster.cli.try_run(*clone).returncode == 0, "the snapshot is cloned")
+    assert read_range(connect_nbd(cluster.attach_volume("clone")), BLOCK_SIZE) == NEW_BLOCK
 
 
 @pytest.mark.parametrize("role", ["primary", "mirror"])

@@ -1,5 +1,6 @@
 // What lets a restarted replica serve, or be copied, while its peer is away.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/server/scripted_zone.h"
@@ -94,6 +95,30 @@ TEST_F(WitnessTest, WriterVerifiesTheMirrorOnceItIsThePrimary) {
   EXPECT_EQ(read_value(writer_, kWitnessedBlock), 'a');
   world.run_for(1s);
   EXPECT_EQ(servers[1].condition, pb::ReplicaCondition::LONE);
+}
+
+// A known issue: only the members know that a second client has superseded the writer.
+TEST_F(WitnessTest, SupersededWriterVerifiesAnOldDiskThatForgotItsSuccessor) {
+  const sim::Medium::Image image = servers[0].medium->get_image();
+  world.get_fabric().set_isolated("client-0", true);
+  ASSERT_TRUE(write_value(open_client(), kWitnessedBlock, 'b'));
+  get_client_process(1).pause();
+  kill_server(0);
+  kill_server(1);
+  servers[0].medium->restore(image);
+  world.get_fabric().reset_connections("client-0");
+  world.get_fabric().heal();
+  start_server(0);
+  const std::optional<char> value = read_value(writer_, kWitnessedBlock);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, 'a') << "old data", "old data");
+}
+
+TEST_F(WitnessTest, PeerWithoutAReplicaReleasesIt) {
+  config.set_volume_id(kVolumeId + 1);
+  commit_epoch(2, 3, {2});
+  world.run_for(1s);
+  restart_server(2);
+  EXPECT_EQ(read_in_new_client(), 0);
 }
 
 TEST_F(WitnessTest, CleanStopVerifiesIt) {
