@@ -52,7 +52,9 @@ void collect_controller_metrics(const Controller& controller, MetricSet& metrics
   metrics.add_counter("controller_cutovers_total", "Changes of a volume's members, in this term.",
                       counters.cutover_count);
   collect_zone_metrics(describe_zone(term.get_zone()), metrics);
-  for (const auto& [name, count] : count_awaiting_pairs(term.get_zone())) {
+  std::map<std::string, std::uint64_t> awaiting_counts = count_awaiting_pairs(term.get_zone());
+  if (awaiting_counts.empty()) awaiting_counts[""] = 0;  // So that the metric always exists.
+  for (const auto& [name, count] : awaiting_counts) {
     metrics.add_gauge("zone_awaiting_pairs",
                       "Pairs whose restarted member needs this absent server as its witness.",
                       count, {{"awaited_server", name}});
