@@ -23,8 +23,8 @@ Requiring the lease alone was rejected: an outage of the controller would stop a
 
 ## Cost and limits
 
-A snapshot with one live member is not read without a controller, like a degraded volume. The deletion does not wait for a silent
-member's lease, so such a member can answer until that has expired.
+A snapshot with one live member is not read without a controller, like a degraded volume. A deletion waits until each member of the first
+pair has it or has lost its lease. The members of other segments hear of it just afterwards, and a silent one answers until its lease of 1 s has expired.
 
 ## Tests
 

@@ -19,8 +19,19 @@ namespace protobuf = google::protobuf;
 // The first message has this text, a memory file with each export's SavedExport, and the payload
 // file. The following messages carry each export's listener and then its sockets.
 constexpr std::string_view kFormatName = "bulkhead exports 2";
+// Only for a state that an agent without support for pieces would misread.
+constexpr std::string_view kPieceFormatName = "bulkhead exports 2 with pieces";
 constexpr std::string_view kContinuationText = "sockets";
 constexpr int kFileBufferSize = 256 * kKiB;
+
+std::string_view choose_format_name(const std::vector<SuspendedExport>& exports) {
+  for (const SuspendedExport& entry : exports) {
+    for (const pb::SavedConnection& connection : entry.state.connections()) {
+      if (connection.is_piece_pending() || connection.has_piece_error()) return kPieceFormatName;
+    }
+  }
+  return kFormatName;
+}
 
 Result<FileDescriptor> write_states(const std::vector<SuspendedExport>& exports) {
   FileDescriptor file(::memfd_create("exports", MFD_CLOEXEC));
@@ -71,7 +82,7 @@ Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports,
   const FileDescriptor sender(pair[0]);
   FileDescriptor queue(pair[1]);
   BULKHEAD_ASSIGN_OR_RETURN(file, write_states(exports));
-  BULKHEAD_RETURN_IF_ERROR(send_descriptors(sender.get(), kFormatName,
+  BULKHEAD_RETURN_IF_ERROR(send_descriptors(sender.get(), choose_format_name(exports),
                                             std::array{file.get(), payloads.get_file().get()}));
   std::vector<int> descriptors;
   for (const SuspendedExport& entry : exports) {
@@ -90,7 +101,8 @@ Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports,
 Result<std::vector<SuspendedExport>> unpack_exports(const FileDescriptor& queue) {
   BULKHEAD_ASSIGN_OR_RETURN(first, receive_descriptors(queue.get(), MSG_PEEK | MSG_DONTWAIT));
   // A process that died while unpacking leaves only sockets, which are closed below.
-  const bool is_complete = first.text == kFormatName && first.descriptors.size() == 2;
+  const bool is_complete = (first.text == kFormatName || first.text == kPieceFormatName) &&
+                           first.descriptors.size() == 2;
   if (!is_complete && !first.text.empty() && first.text != kContinuationText) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the previous agent saved its connections as {:?}, but this program reads "

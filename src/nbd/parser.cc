@@ -51,6 +51,16 @@ ClientMessage Parser::consume(Buffer bytes) {
   return request;
 }
 
+Request Parser::consume_piece(Buffer bytes) {
+  BULKHEAD_CHECK(find_incomplete_write() != nullptr && bytes.size() < remaining_body_size_);
+  Request piece = request_;
+  piece.range.length = bytes.size();
+  piece.payload = std::move(bytes);
+  remaining_body_size_ -= piece.range.length;
+  request_.range = {piece.range.get_end(), remaining_body_size_};
+  return piece;
+}
+
 pb::SavedParser Parser::save_state() const {
   pb::SavedParser saved;
   saved.set_state(static_cast<pb::SavedParser::State>(state_));

@@ -51,6 +51,8 @@ class Parser {
   [[nodiscard]] const Request* find_incomplete_write() const {
     return state_ == State::kPayload && !is_discarding_body_ ? &request_ : nullptr;
   }
+  // Takes the start of that payload instead, as a write of its own. The rest stays incomplete.
+  Request consume_piece(Buffer bytes);
   // Requests follow instead of options. Call it only after a complete message.
   void start_transmission() { state_ = State::kRequestHeader; }
 

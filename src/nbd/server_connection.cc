@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/request_completion.h"
 #include "common/check.h"
 #include "nbd/saved_request.h"
 #include "nbd/volume_server.h"
+#include "protocol/error.h"
 #include "protocol/segment_layout.h"
 
 namespace bulkhead::nbd {
@@ -102,6 +104,24 @@ void ServerConnection::close_if_peer_closed() {
   if (!is_closed() && stream_->has_peer_closed()) close();
 }
 
+void ServerConnection::split_blocked_request() {
+  if (awaited_account_ == nullptr || awaited_account_->get_used_size() > 0 || pending_count_ > 0 ||
+      is_suspending_ || is_splitting_) {
+    return;
+  }
+  const Request& request = *next_request_;
+  // Any other read has one reply header, which cannot report the error of a later piece.
+  const bool can_split =
+      request.command == Command::kRead
+          ? negotiation_.has_structured_replies() && (request.flags & kCommandDontFragment) == 0
+          : parser_.find_incomplete_write() != nullptr;
+  if (!can_split) return;
+  std::exchange(awaited_account_, nullptr)->cancel_wait(*this);
+  is_splitting_ = true;
+  piece_status_.Update(check_request_range(request.range, server_.volume_->get_size()));
+  advance();
+}
+
 void ServerConnection::close() {
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
   drop_next_request();
@@ -132,6 +152,8 @@ pb::SavedConnection ServerConnection::save_state(
   for (const Request& request : cancelled_requests_) {
     *saved.add_unanswered_requests() = save_request(request);
   }
+  saved.set_is_piece_pending(is_piece_pending_);
+  if (!piece_status_.ok()) *saved.mutable_piece_error() = to_wire_error(piece_status_);
   if (next_request_) *saved.mutable_next_request() = save_request(*next_request_);
   drop_next_request();
   state_ = State::kClosed;
@@ -151,6 +173,8 @@ void ServerConnection::restore_state(const pb::SavedConnection& saved,
     buffered_size_ += size;
     unsent_replies_.push_back({output_position_, size, server_.read_memory_.grant(size)});
   }
+  is_piece_pending_ = saved.is_piece_pending();
+  piece_status_ = to_status(saved.piece_error());
   for (const pb::SavedRequest& request : saved.unanswered_requests()) {
     restore_unanswered_request(restore_request(request));
   }
@@ -170,6 +194,11 @@ void ServerConnection::restore_unanswered_request(const Request& request) {
 }
 
 void ServerConnection::handle_data(Buffer bytes) {
+  if (bytes.size() < parser_.get_read_size()) {
+    Request piece = parser_.consume_piece(std::move(bytes));
+    stream_->set_read_size(parser_.get_read_size());
+    return start_piece(std::move(piece));
+  }
   ClientMessage message = parser_.consume(std::move(bytes));
   if (auto* request = std::get_if<Request>(&message)) {
     if (request->command == Command::kDisconnect) return drain();
@@ -215,12 +244,33 @@ void ServerConnection::advance() {
     return set_paused(unsent_replies_.empty() &&
                       stream_->get_unsent_bytes() > kMaxUnsentHandshakeSize);
   }
+  if (is_piece_pending_) return set_paused(true);
+  if (is_splitting_ && count_pieces(*next_request_) > 1) return advance_split_request();
   set_paused(!reserve_memory(*next_request_));
   if (is_paused_ || parser_.find_incomplete_write() != nullptr) return;
   Request request = *std::move(next_request_);
   MemoryReservation memory = *std::move(next_memory_);
   drop_next_request();
+  is_splitting_ = false;
   start_request(std::move(request), std::move(memory));
+}
+
+void ServerConnection::advance_split_request() {
+  Request piece = *next_request_;
+  piece.range = get_first_piece(piece.range);
+  if (!reserve_memory(piece)) return set_paused(true);
+  if (piece.command == Command::kRead) return start_piece(std::move(piece));
+  stream_->set_read_size(piece.range.length);
+  set_paused(false);
+}
+
+void ServerConnection::start_piece(Request piece) {
+  next_request_->range = {piece.range.get_end(), next_request_->range.length - piece.range.length};
+  MemoryReservation memory = *std::move(next_memory_);
+  next_memory_.reset();
+  is_piece_pending_ = true;
+  start_request(std::move(piece), std::move(memory));
+  advance();
 }
 
 void ServerConnection::release_sent_replies() {
@@ -302,9 +352,10 @@ Status ServerConnection::check_request(const Request& request) const {
 
 void ServerConnection::start_request(Request request, MemoryReservation memory) {
   buffered_size_ += get_buffered_size(request);
+  const Status status =
+      piece_status_.ok() ? check_request(request) : std::exchange(piece_status_, {});
   // Every answered write is already durable, so a flush has nothing to wait for.
-  if (const Status status = check_request(request);
-      !status.ok() || request.command == Command::kFlush) {
+  if (!status.ok() || request.command == Command::kFlush) {
     send_status(request, status);
     return finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
   }
@@ -392,6 +443,7 @@ void ServerConnection::start_block_status(const Request& request, MemoryReservat
 
 void ServerConnection::finish_request(const Request& request, MemoryReservation memory,
                                       bool has_buffered_reply) {
+  if (cancelled_requests_.empty()) is_piece_pending_ = false;
   const std::uint64_t reply_size = has_buffered_reply ? get_buffered_size(request) : 0;
   buffered_size_ -= get_buffered_size(request) - reply_size;
   memory.shrink_to(reply_size + kRequestOverhead);
@@ -400,6 +452,7 @@ void ServerConnection::finish_request(const Request& request, MemoryReservation 
 
 void ServerConnection::send_status(const Request& request, const Status& status) {
   if (is_suspending_ && absl::IsCancelled(status)) return cancelled_requests_.push_back(request);
+  if (is_piece_pending_) return piece_status_.Update(status);
   const Command command = request.command;
   const std::uint64_t cookie = request.cookie;
   const ErrorCode code = to_error_code(command, status);
@@ -458,10 +511,11 @@ void ServerConnection::send_extents(const Request& request, const BlockStatus& s
   flush_output();
 }
 
-// Every reply is a single chunk.
+// Every reply is a single chunk, except that of a split read.
 void ServerConnection::append_chunk_header(ChunkType type, std::uint64_t cookie,
                                            std::size_t length) {
-  append_integers(output_, kStructuredReplyMagic, kChunkDone, type, cookie,
+  const std::uint16_t flags = is_piece_pending_ ? 0 : kChunkDone;
+  append_integers(output_, kStructuredReplyMagic, flags, type, cookie,
                   static_cast<std::uint32_t>(length));
 }
 

@@ -38,6 +38,9 @@ class ServerConnection final : private MemoryAccount::Waiter {
   // Takes no more requests, and closes after answering those that it has.
   void drain();
   void close_if_peer_closed();
+  // If the next request waits only for memory that other volumes hold, serves it one piece at a
+  // time within this volume's guaranteed memory. Those volumes may be stalled for any time.
+  void split_blocked_request();
 
   // For an upgrade: pause, suspend the volume, and then save. The saved state lacks the stream's
   // bytes, which `on_released` receives.
@@ -77,6 +80,8 @@ class ServerConnection final : private MemoryAccount::Waiter {
   void handle_reservation(MemoryReservation reservation) override;
   // Does all that the limits allow. Every event ends with it.
   void advance();
+  void advance_split_request();
+  void start_piece(Request piece);
   void release_sent_replies();
   [[nodiscard]] bool reserve_memory(const Request& request);
   void drop_next_request();
@@ -116,6 +121,11 @@ class ServerConnection final : private MemoryAccount::Waiter {
   std::optional<MemoryReservation> next_memory_;
   MemoryAccount* awaited_account_ = nullptr;
 
+  // While `next_request_` is split, it is the part that has not been started. Its last piece is an
+  // ordinary request, and the connection has no other one.
+  bool is_splitting_ = false;
+  bool is_piece_pending_ = false;
+  Status piece_status_;            // After an error, the remaining pieces are skipped.
   std::size_t pending_count_ = 0;  // Requests that the volume holds.
   std::size_t pending_write_count_ = 0;
   std::list<PendingRead> pending_reads_;

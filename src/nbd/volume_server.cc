@@ -7,7 +7,8 @@
 namespace bulkhead::nbd {
 namespace {
 
-// Only frees connection slots and memory. The order of requests does not depend on it.
+// Only frees connection slots and memory, and splits blocked requests. The order of requests does
+// not depend on it.
 constexpr Duration kPeerCheckInterval = std::chrono::milliseconds(100);
 // Every volume of the host pauses for an upgrade, so a stalled one must not prolong it.
 constexpr Duration kSuspensionSettleTimeout = std::chrono::milliseconds(20);
@@ -131,6 +132,7 @@ void VolumeServer::schedule_peer_check() {
     for (ServerConnection& connection : connections_) {
       if (!connection.is_paused()) continue;
       connection.close_if_peer_closed();
+      connection.split_blocked_request();
       schedule_peer_check();
     }
   });

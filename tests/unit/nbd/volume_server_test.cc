@@ -126,6 +126,75 @@ TEST(VolumeServerUpgradeTest, ClientReceivesTheSameBytesAfterAnUpgradeAtAnyByte)
   }
 }
 
+// Other volumes hold the whole pool.
+class FullPoolTest : public VolumeServerTest {
+ protected:
+  static constexpr std::uint32_t kLength = 6 * kMiB;
+  static constexpr std::uint64_t kOffset = 100;
+
+  FullPoolTest() { volume.content.resize(8 * kMiB); }
+
+  void serve_requests(FakeStream& client, FakeVolume& target, int turn_count = 10) {
+    for (int turn = 0; turn < turn_count; ++turn) {
+      run_timers();
+      client.deliver();
+      target.complete_requests();
+      output_ += client.take_output();
+    }
+  }
+
+  void start_write() {
+    stream->deliver(encode_handshake(false));
+    stream->take_output();
+    stream->deliver(encode_request(Command::kWrite, kOffset, kLength) + std::string(kLength, 'x'));
+  }
+
+  static std::string encode_reply(ErrorCode code) {
+    return encode_integers(kSimpleReplyMagic, code, std::uint64_t{7});
+  }
+
+  MemoryAccount stalled_account_{pool};
+  MemoryReservation stalled_memory_ =
+      stalled_account_.grant(MemoryPool::kCapacity + MemoryAccount::kGuaranteedSize);
+  std::string output_;
+};
+
+TEST_F(FullPoolTest, LargeWriteIsAnsweredOnceAfterItsLastPiece) {
+  start_write();
+  serve_requests(*stream, volume, 6);
+  EXPECT_EQ(output_, "");
+  serve_requests(*stream, volume);
+  EXPECT_EQ(output_, encode_reply(ErrorCode::kNone));
+  EXPECT_EQ(volume.content.find('x'), kOffset);
+  EXPECT_EQ(volume.content.find('\0', kOffset), kOffset + kLength);
+}
+
+TEST_F(FullPoolTest, ErrorOfOnePieceFailsTheWriteAndNoLaterRequest) {
+  start_write();
+  volume.failure = absl::DataLossError("bad block");
+  serve_requests(*stream, volume, 1);
+  volume.failure = {};
+  stream->deliver(encode_write("new"));
+  serve_requests(*stream, volume);
+  EXPECT_EQ(output_, encode_reply(ErrorCode::kIo) + encode_reply(ErrorCode::kNone));
+}
+
+TEST_F(FullPoolTest, SuccessorReportsTheErrorOfAPendingPiece) {
+  start_write();
+  run_timers();
+  stream->deliver();
+  ASSERT_EQ(volume.pending.size(), 1);
+  VolumeServer successor(process, pool, std::make_unique<FakeVolume>(), {"data"});
+  auto& next_volume = dynamic_cast<FakeVolume&>(successor.get_volume());
+  next_volume.content.resize(8 * kMiB);
+  FakeStream* client = pass_on_connection(*this, successor);
+  next_volume.failure = absl::DataLossError("bad block");
+  next_volume.complete_requests();
+  next_volume.failure = {};
+  serve_requests(*client, next_volume);
+  EXPECT_EQ(output_, encode_reply(ErrorCode::kIo));
+}
+
 TEST_F(VolumeServerTest, ClosedConnectionFreesItsStreamWhileItsWriteWaits) {
   for (const bool is_paused : {false, true}) {
     FakeStream* client = negotiate();

@@ -1,0 +1,19 @@
+# A large NBD request on a healthy volume waited for stalled volumes
+
+The [design of the agent's memory](departed-writers.md#memory) recorded it: once stalled volumes hold a thread's pool, a request above a
+volume's own 4 MiB waits for as long as they do. Nine stalled reads of 60 MiB reproduce it.
+
+**Cause.** A request reserved its whole size before it began.
+
+**Fix.** A request that still waits at the next check of its connection, within 100 ms, while its volume holds no memory of that kind, is served in pieces of 1 MiB,
+one at a time. A write is answered after its last piece, with the first error of any. A read is answered with one chunk for each piece. An upgrade passes on the pending piece, under
+a format name that an earlier agent refuses, because that agent would take the piece for a whole request.
+
+A larger pool, or a reserve for volumes that look healthy, was rejected: a volume can stall just after it has taken any reserve.
+
+**Cost.** Such a request takes one round trip for each MiB, and its connection serves no other request meanwhile.
+
+**What remains.** A read without structured replies, or with the flag that forbids fragments, still waits. Its one header states success before the
+data, so a bad block in a later piece could be reported only by closing the connection. `known_issues/test_large_simple_read.py` shows it.
+
+**Tests.** `FullPoolTest` and `test_agent_memory.py`.
