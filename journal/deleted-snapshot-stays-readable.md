@@ -15,11 +15,13 @@ controller only when both members refused.
 
 - A server refuses the snapshots of a restorably deleted volume, and the controller then ends the attachment. The server's refusal is not
   final, because it may have missed an undelete.
-- A server serves a snapshot only while it has a lease or is paired with the other member.
+- A server's reply says whether it has a lease. The client uses a reply without one only if the other member has also answered without one in the
+  last 5 s, as both do in an outage of the controller.
 - The agent asks the controller every 4 to 8 s about a snapshot that is being read, for a pair that is cut off together.
 - `volume detach` matches the agent's exports by name if the volume is not found.
 
-Requiring the lease alone was rejected: an outage of the controller would stop all readers of healthy snapshots.
+Requiring the lease alone was rejected: an outage of the controller would stop all readers of healthy snapshots. The first fix let a
+server answer while it had a lease or was paired. The cut-off member still served the snapshot 20 s after its deletion, because being paired says nothing about the controller.
 
 ## Cost and limits
 
@@ -28,4 +30,5 @@ pair has it or has lost its lease. The members of other segments hear of it just
 
 ## Tests
 
-`test_snapshot_attachments.py`, and `BlockClientTest.SnapshotEndsAlthoughBothMembersHaveMissedItsDeletion`.
+`test_snapshot_attachments.py`, `BlockClientTest.SnapshotIsNotReadFromTheOnlyMemberThatHasLostTheController`,
+`BlockClientTest.SnapshotIsReadThroughAnOutageOfTheController` and `BlockClientTest.SnapshotEndsAlthoughBothMembersHaveMissedItsDeletion`.

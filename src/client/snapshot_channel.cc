@@ -17,6 +17,8 @@ constexpr Duration kSnapshotRetryDelay = std::chrono::milliseconds(50);
 constexpr int kMaxDoublingCount = 5;
 constexpr int kMaxBaseFailureCount = 8;  // Each member is asked four times.
 constexpr std::uint64_t kIdleCheckPeriod = 8;
+// How long a member's reply without a lease counts as a sign that the controller is down.
+constexpr Duration kMissedLeaseTerm = std::chrono::seconds(5);
 // A wait is logged after this many failures in a row, and again whenever they have doubled.
 constexpr int kFirstLoggedFailureCount = 4;
 
@@ -75,6 +77,15 @@ bool SnapshotChannel::is_damaged(const Request& request, const Route& route) con
   return request.damaged_node_ids.contains(NodeId(get_member(route).node_id()));
 }
 
+// For a reply without a lease. A deletion waits for one member's answer or exit, so none succeeds
+// while both run without a controller. A member that reports a bad block still has the snapshot.
+bool SnapshotChannel::may_have_missed_deletion(Route& route, const Request& request) {
+  route.lease_missed_at = context_.runtime.get_time();
+  const Route& other = get_other_route(route);
+  return other.lease_missed_at < route.lease_missed_at - kMissedLeaseTerm &&
+         !is_damaged(request, other);
+}
+
 // A timer that is pending may be the backoff after a failure.
 void SnapshotChannel::schedule_sending(Route& route) {
   if (route.send_timer.is_pending()) return;
@@ -127,6 +138,8 @@ void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {
   if (absl::IsPermissionDenied(status) || absl::IsInvalidArgument(status))
     return end_attachment(status);
   add_controllers({reply.controllers().begin(), reply.controllers().end()});
+  if (reply.has_no_lease() && may_have_missed_deletion(route, request))
+    return handle_failure(route, absl::UnavailableError("it has lost the controller"));
 
   const bool is_valid = body.kind() == pb::SnapshotRequest::READ
                             ? frame.payload.size() == body.length()

@@ -55,7 +55,8 @@ class SnapshotChannel {
     pb::Member connected_member;
     std::set<std::uint64_t> unsent_ids;
     std::set<std::uint64_t> sent_ids;
-    int failure_count = 0;  // Since its last answer.
+    int failure_count = 0;               // Since its last answer.
+    Time lease_missed_at = Time::min();  // Its last reply without a lease.
     Timer send_timer;
     Timer reply_timer;
     TransferMonitor transfer_monitor;
@@ -64,6 +65,7 @@ class SnapshotChannel {
   [[nodiscard]] const pb::Member& get_member(const Route& route) const;
   [[nodiscard]] bool is_damaged(const Request& request, const Route& route) const;
   Route& get_other_route(const Route& route) { return route.is_mirror ? primary_ : mirror_; }
+  [[nodiscard]] bool may_have_missed_deletion(Route& route, const Request& request);
   void schedule_sending(Route& route);
   void send_requests(Route& route);
   void start_reply_timer(Route& route);

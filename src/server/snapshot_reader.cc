@@ -65,13 +65,9 @@ Result<SnapshotReader::CutIds> SnapshotReader::check_request(
     return make_error(StatusCode::kPermissionDenied, "the secret of snapshot {} is wrong",
                       request.snapshot_id());
   }
-  // Neither is final here, so the client asks the controller.
+  // This node may have missed an undelete, so the client asks the controller.
   if (is_soft_deleted(replica->get_config()))
     return absl::UnavailableError("the snapshot's volume was deleted");
-  if (!replica->is_paired() && !lease_.covers_volume(id, runtime_.get_time())) {
-    return absl::UnavailableError(
-        "this node has lost both the controller and its peer, and may have missed a deletion");
-  }
   if (!pb::SnapshotRequest::Kind_IsValid(request.kind()) ||
       !replica->contains({request.offset(), request.length()}) ||
       (request.kind() == pb::SnapshotRequest::READ && request.length() > kMaxIoSize)) {
@@ -138,6 +134,8 @@ void SnapshotReader::send_reply(const pb::ClientMessage& message, Result<pb::IoR
     if (absl::IsUnavailable(reply.status()))
       envelope.mutable_io()->mutable_controllers()->Add(controllers_.begin(), controllers_.end());
   }
+  envelope.mutable_io()->set_has_no_lease(
+      !lease_.covers_volume(PairId(message.volume_id()), runtime_.get_time()));
   connection_.send(envelope, std::move(payload));
 }
 

@@ -12,8 +12,7 @@
 namespace bulkhead {
 
 // Answers one connection's SnapshotRequests. A cut never changes, so a reply needs no proof of this
-// node's role, but the node must be able to hear of a deletion. Destroying it drops the requests
-// that have no reply yet.
+// node's role. Destroying it drops the requests that have no reply yet.
 class SnapshotReader {
  public:
   SnapshotReader(Runtime& runtime, Store& store, ReplicaTable& replicas, IoScheduler& scheduler,

@@ -496,6 +496,24 @@ TEST_F(BlockClientTest, SnapshotLearnsTheControllersAddressesFromAFormerMember) 
   EXPECT_TRUE(read({0, kBlockSize}).ok());
 }
 
+TEST_F(BlockClientTest, SnapshotIsNotReadFromTheOnlyMemberThatHasLostTheController) {
+  open_snapshot("controller:1");
+  first_.has_lease = second_.can_serve = false;
+  located_ = absl::PermissionDeniedError("the snapshot was deleted");
+  EXPECT_TRUE(absl::IsPermissionDenied(read({0, kBlockSize}).status()));
+}
+
+TEST_F(BlockClientTest, SnapshotIsReadThroughAnOutageOfTheController) {
+  open_snapshot("controller:1");
+  first_.has_lease = second_.has_lease = false;
+  for (int count = 0; count < 20; ++count) {
+    const Time started_at = host_.get_time();
+    EXPECT_TRUE(read({0, kBlockSize}).ok());
+    EXPECT_LT(host_.get_time() - started_at, 100ms);
+    world_.run_for(count * 500ms);
+  }
+}
+
 TEST_F(BlockClientTest, SnapshotEndsAlthoughBothMembersHaveMissedItsDeletion) {
   open_snapshot("controller:1");
   EXPECT_TRUE(read({0, kBlockSize}).ok());

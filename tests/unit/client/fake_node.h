@@ -50,6 +50,7 @@ class FakeNode {
   std::vector<std::string> controllers;
   bool can_serve = true;
   bool holds_writes = false;
+  bool has_lease = true;
   std::set<std::uint64_t> bad_offsets;  // Of snapshot reads.
   std::vector<pb::ClientMessage> received;
 
@@ -120,6 +121,7 @@ class FakeNode {
     const pb::SnapshotRequest& read = message.snapshot();
     pb::ServerMessage reply = make_reply(message);
     pb::IoReply& result = *reply.mutable_io();
+    result.set_has_no_lease(!has_lease);
     if (can_serve && !bad_offsets.contains(read.offset())) {
       return peer.send(
           reply, Buffer::copy_from(std::span(content_).subspan(read.offset(), read.length())));
