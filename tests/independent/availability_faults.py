@@ -35,10 +35,15 @@ def run_control_plane_outage_episode(testbed: Testbed, generator: random.Random)
         time.sleep(2 * LEASE_SECONDS)
         for kind in (Kind.READ, Kind.WRITE):
             testbed.expect_service(kind, "a control-plane outage")
-        with interrupt_process(testbed, name, generator.choice(METHODS)):
-            time.sleep(generator.uniform(0, 2))
+        with interrupt_process(testbed, name, "pause"):
+            time.sleep(2 * LEASE_SECONDS)
         for kind in (Kind.WRITE, Kind.READ):
             testbed.expect_service(kind, "a control-plane outage, after a server's return")
+        # A server that restarts rejoins only once a controller has answered it.
+        with interrupt_process(testbed, name, generator.choice(METHODS)):
+            time.sleep(generator.uniform(0, 2))
+    for kind in (Kind.WRITE, Kind.READ):
+        testbed.expect_service(kind, "the return of the control plane after a server's")
     testbed.set_budget(DEFAULT_BUDGET)
 
 

@@ -12,7 +12,7 @@ from independent.faults import (
     DEFAULT_BUDGET, GRANT_SECONDS, Episode, choose_flaps, choose_roles, get_other_agent,
     has_distinct_sockets, interrupt_process, interrupt_roles, run_concurrently)
 from independent.record import Fence, Kind
-from independent.testbed import Testbed, log_event
+from independent.testbed import ZONE, Testbed, log_event
 
 # A restarted server of feature level 2 or lower rejoins without a controller after 5 s.
 UNWITNESSED_REJOIN_SECONDS = 7
@@ -36,6 +36,15 @@ def run_client_exit_episode(testbed: Testbed, generator: random.Random) -> None:
                       *choose_flaps(testbed, generator, choose_roles(generator))], generator)
 
 
+def remove_if_awaited(testbed: Testbed, name: str) -> None:
+    """Follows the runbook for a server that its restarted peers need as their witness."""
+    reasons = [testbed.cluster.run_client("volume", "show", volume.id)["health_reason"]
+               for volume in testbed.volumes]
+    if any(f"server remove {name} --force" in (reason or "") for reason in reasons):
+        log_event(f"force the removal of {name}")
+        testbed.cluster.run_client("server", "remove", name, "--zone", ZONE, "--force")
+
+
 def run_departed_writer_episode(testbed: Testbed, generator: random.Random) -> None:
     """The writer leaves while only the absent primary has its last writes."""
     volume = testbed.volumes[0]
@@ -51,7 +60,7 @@ def run_departed_writer_episode(testbed: Testbed, generator: random.Random) -> N
             with interrupt_process(testbed, volume.agent, generator.choice(("kill", "stop"))):
                 pass
 
-    # An agent that leaves before the mirror returns cannot verify it, so a copy has no proof.
+    # An agent that leaves before the mirror returns cannot verify it, so it needs an operator.
     leaves_early = generator.random() < 0.5
     with contextlib.ExitStack() as primary_outage:
         with interrupt_process(testbed, configuration["mirror"], "pause_and_kill"):
@@ -66,6 +75,7 @@ def run_departed_writer_episode(testbed: Testbed, generator: random.Random) -> N
         time.sleep(3)
         if generator.random() < 0.5:
             testbed.set_budget(DEFAULT_BUDGET)
+            remove_if_awaited(testbed, configuration["primary"])
             testbed.expect_service(Kind.WRITE, "an outage of a primary, after its writer has left")
     testbed.set_budget(DEFAULT_BUDGET)
 
