@@ -17,7 +17,8 @@ it. A range beyond the size overlapped nothing, and that counted as success.
 - `wait_for_writes` fails if it finds no write. A segment without a queued piece counts as complete only while another
   segment has a piece of the same request.
 - The saved state of an export includes its attachment, as the export's own thread knows it. The file is rewritten from it.
-- A resumed volume is at least as large as the end of its saved writes. This covers a predecessor that saves no attachment.
+- A predecessor may save no attachment. A resumed volume is therefore at least as large as the end of its saved writes and unanswered requests, and a
+  later request beyond that waits until the size is confirmed. The first fix had only the writes, and a tester of it got `EINVAL` and `ENOSPC` for valid requests.
 - A failed save is repeated every second.
 
 Reading the other paths that complete a write found two more mistakes. A request whose first piece was cancelled by the
@@ -30,11 +31,10 @@ suspended exports, and the save could still fail.
 
 ## Cost
 
-The agent holds each attachment twice in memory. After an upgrade from an agent that saves no attachment and had an outdated file,
-a request beyond the outdated size fails with an error until the primary's first reply.
+The agent holds each attachment twice in memory.
 
 ## Tests
 
 `BlockClientTest.ResumedWriteBeyondTheStoredSizeWaitsForItsAcknowledgement`, `BlockClientTest.WaitForAWriteThatWasNotSavedFails`,
-`PieceJoinerTest`, and in `test_agent_upgrade.py`, `test_upgrade_with_an_outdated_stored_size_keeps_a_write_waiting` and
+`PieceJoinerTest`, `VolumeServerTest.SuccessorWithAnOutdatedSizeFailsNoValidRequest`, and in `test_agent_upgrade.py`, `test_upgrade_with_an_outdated_stored_size_keeps_a_write_waiting` and
 `test_failed_save_of_a_config_is_repeated`.

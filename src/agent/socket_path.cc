@@ -59,14 +59,12 @@ bool is_same_socket_path(const std::filesystem::path& first, const std::filesyst
 
 Status share_with_directory_group(const std::filesystem::path& socket_path) {
   struct stat directory {};
-  if (::stat(socket_path.parent_path().c_str(), &directory) == 0) {
-    const bool is_shared = (directory.st_mode & S_ISGID) != 0;
-    // An inherited socket may be older than the directory's group.
-    if ((!is_shared ||
-         ::chown(socket_path.c_str(), static_cast<uid_t>(-1), directory.st_gid) == 0) &&
-        ::chmod(socket_path.c_str(), is_shared ? 0660 : 0600) == 0) {
-      return {};
-    }
+  // An inherited socket may be older than the directory's group.
+  if (::stat(socket_path.parent_path().c_str(), &directory) == 0 &&
+      ((directory.st_mode & S_ISGID) == 0 ||
+       (::chown(socket_path.c_str(), static_cast<uid_t>(-1), directory.st_gid) == 0 &&
+        ::chmod(socket_path.c_str(), 0660) == 0))) {
+    return {};
   }
   return make_system_error(errno, "cannot set the mode of {}", socket_path.string());
 }

@@ -123,6 +123,8 @@ class SplittingVolume final : public ResumableVolume {
     session_.resume(saved, payloads);
   }
 
+  void raise_size(std::uint64_t size) override { session_.raise_size(size); }
+
   void refresh_config(WriteCallback on_done) override {
     config_check_.start_check(std::move(on_done));
   }

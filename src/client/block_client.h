@@ -102,6 +102,9 @@ class ResumableVolume : public AttachedVolume {
                        absl::AnyInvocable<void(pb::SavedVolume)> on_saved) = 0;
   // Continues those writes. It must be the first call.
   virtual void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) = 0;
+  // After resume(): the previous process has accepted a request that ends at `size`, which the
+  // stored config may be below.
+  virtual void raise_size(std::uint64_t size) = 0;
   // Completes after the unfinished writes that overlap `range`, with their first error. Fails with
   // ABORTED if there is none, because only an acknowledgement shows that a write is saved.
   virtual void wait_for_writes(ByteRange range, WriteCallback on_done) = 0;

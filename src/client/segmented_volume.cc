@@ -197,6 +197,11 @@ void SegmentedVolume::settle_requests(Callback on_settled) {
   }
 }
 
+void SegmentedVolume::raise_size(std::uint64_t size) {
+  size_ = std::max(size_, round_up(size, kBlockSize));
+  open_unknown_segments(count_segments(attachment_.config.layout(), size_));
+}
+
 void SegmentedVolume::refresh_config(WriteCallback on_done) {
   if (is_read_only()) return segments_.front()->refresh_config(std::move(on_done));
   group_.get_config_check().start_check(std::move(on_done));
@@ -223,7 +228,7 @@ void SegmentedVolume::resume(const pb::SavedVolume& saved, const PayloadReader& 
     const std::uint64_t index = pair_id % kMaxSegmentCount;
     open_unknown_segments(index + 1);
     if (const std::uint64_t end = get_end_of_writes(session); end > 0)
-      size_ = std::max(size_, index * segment_size_ + end);
+      raise_size(index * segment_size_ + end);
   }
   for (const auto& segment : segments_) segment->resume(saved, payloads);
 }

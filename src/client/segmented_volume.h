@@ -31,6 +31,7 @@ class SegmentedVolume final : public ResumableVolume {
   void suspend(PayloadWriter& payloads,
                absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override;
   void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) override;
+  void raise_size(std::uint64_t size) override;
   void refresh_config(WriteCallback on_done) override;
   void restore_idle_session() override {
     for (const auto& segment : segments_) segment->restore_idle_session();

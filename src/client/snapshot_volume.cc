@@ -77,6 +77,7 @@ class SnapshotVolume final : public ResumableVolume {
     });
   }
   // The size never changes.
+  void raise_size(std::uint64_t) override {}
   void refresh_config(WriteCallback on_done) override {
     deferred_.add(Status(), std::move(on_done));
   }

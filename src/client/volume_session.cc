@@ -147,14 +147,18 @@ void VolumeSession::resume(const pb::SavedVolume& saved, const PayloadReader& pa
   if (found == saved.sessions().end()) return;
   const pb::SavedSession& session = found->second;
   attachment_.config.set_attachment_number(session.attachment_number());
-  attachment_.config.set_size_bytes(
-      std::max(attachment_.config.size_bytes(), get_end_of_writes(session)));
+  raise_size(get_end_of_writes(session));
   writer_id_ = session.writer_id();
   writer_number_ = session.writer_number();
   is_claimed_ |= writer_number_ != 0;
   acknowledged_sequence_ = Sequence(session.acknowledged_sequence());
   queue_.restore_writes(session, payloads);
   advance();
+}
+
+void VolumeSession::raise_size(std::uint64_t size) {
+  attachment_.config.set_size_bytes(
+      std::max(attachment_.config.size_bytes(), round_up(size, kBlockSize)));
 }
 
 // The request also tells a new primary that no write is outstanding, and the session follows the

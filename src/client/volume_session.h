@@ -43,6 +43,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   // See ResumableVolume. suspend() runs completions, so call it from the event loop.
   pb::SavedVolume suspend(PayloadWriter& payloads);
   void resume(const pb::SavedVolume& saved, const PayloadReader& payloads);
+  void raise_size(std::uint64_t size);
   void restore_if_idle();
   void refresh_attachment(const pb::VolumeConfig& config);
 

@@ -84,6 +84,7 @@ ServerConnection::ServerConnection(VolumeServer& server, std::unique_ptr<Stream>
 }
 
 void ServerConnection::start() {
+  if (state_ == State::kServing) return advance();
   if (state_ != State::kNew) return;
   state_ = State::kServing;
   output_ = Negotiation::make_greeting();
@@ -184,6 +185,7 @@ void ServerConnection::restore_state(const pb::SavedConnection& saved,
 
 // A write is not submitted again: a part of it may have completed and been overwritten since.
 void ServerConnection::restore_unanswered_request(const Request& request) {
+  if (server_.is_size_doubtful_) server_.volume_->raise_size(request.range.get_end());
   MemoryReservation memory = get_account(request).grant(get_reserved_size(request));
   buffered_size_ += get_buffered_size(request);
   ++pending_count_;
@@ -244,7 +246,7 @@ void ServerConnection::advance() {
     return set_paused(unsent_replies_.empty() &&
                       stream_->get_unsent_bytes() > kMaxUnsentHandshakeSize);
   }
-  if (is_piece_pending_) return set_paused(true);
+  if (is_piece_pending_ || is_waiting_for_size()) return set_paused(true);
   if (is_splitting_ && count_pieces(*next_request_) > 1) return advance_split_request();
   set_paused(!reserve_memory(*next_request_));
   if (is_paused_ || parser_.find_incomplete_write() != nullptr) return;
@@ -297,6 +299,11 @@ bool ServerConnection::reserve_memory(const Request& request) {
   }
   awaited_account_ = &account;
   return false;
+}
+
+bool ServerConnection::is_waiting_for_size() const {
+  return server_.is_size_doubtful_ &&
+         !check_request_range(next_request_->range, server_.volume_->get_size()).ok();
 }
 
 void ServerConnection::drop_next_request() {

@@ -33,7 +33,7 @@ class ServerConnection final : private MemoryAccount::Waiter {
   ServerConnection& operator=(const ServerConnection&) = delete;
   ~ServerConnection() { drop_next_request(); }
 
-  // Begins the handshake, unless it has begun.
+  // Begins the handshake, or continues a request that has waited for the volume's size.
   void start();
   // Takes no more requests, and closes after answering those that it has.
   void drain();
@@ -84,6 +84,7 @@ class ServerConnection final : private MemoryAccount::Waiter {
   void start_piece(Request piece);
   void release_sent_replies();
   [[nodiscard]] bool reserve_memory(const Request& request);
+  [[nodiscard]] bool is_waiting_for_size() const;
   void drop_next_request();
   void set_paused(bool is_paused);
   void close();

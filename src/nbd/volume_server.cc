@@ -31,6 +31,7 @@ void VolumeServer::add_connection(std::unique_ptr<Stream> stream) {
 }
 
 void VolumeServer::start_connections(std::uint64_t count) {
+  is_size_doubtful_ = false;
   for (ServerConnection& connection : connections_) {
     if (connection.get_index() < count) connection.start();
   }
@@ -100,6 +101,7 @@ void VolumeServer::resume(const pb::SavedExport& saved, const PayloadReader& pay
                           std::vector<std::unique_ptr<Stream>> streams) {
   BULKHEAD_CHECK(connections_.empty() && std::ssize(streams) == saved.connections_size());
   volume_->resume(saved.volume(), payloads);
+  is_size_doubtful_ = !saved.has_attachment();
   for (int index = 0; index < saved.connections_size(); ++index) {
     add_connection(std::move(streams[index]));
     connections_.back().restore_state(saved.connections(index), payloads);

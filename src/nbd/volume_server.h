@@ -22,7 +22,8 @@ class VolumeServer {
 
   void add_connection(std::unique_ptr<Stream> stream);
   [[nodiscard]] std::uint64_t get_added_count() const { return added_count_; }
-  // Begins the handshake of the first `count` connections that were ever added.
+  // Call when the volume's size is current. Begins the handshake of the first `count` connections
+  // that were ever added.
   void start_connections(std::uint64_t count = std::numeric_limits<std::uint64_t>::max());
   // Takes no more requests. `on_drained` runs once the connections have closed and the volume is
   // settled, and must not destroy the server.
@@ -70,6 +71,9 @@ class VolumeServer {
   std::vector<std::string> export_names_;
   std::list<ServerConnection> connections_;
   std::uint64_t added_count_ = 0;
+  // A resumed connection may have a larger size than the volume knows, so a request beyond it
+  // waits.
+  bool is_size_doubtful_ = false;
   // The connection whose client is known to have outlived the others' latest request, or null.
   const ServerConnection* verified_sender_ = nullptr;
   Timer peer_check_timer_;

@@ -228,7 +228,7 @@ TEST(IoQueueTest, ReadDoesNotWaitForAllQueuedWrites) {
     queue.push_write(index * kBlockSize, make_data(kBlockSize, 1), ignore);
   queue.push_read({0, kBlockSize}, ignore);
   EXPECT_EQ(queue.start_next(1).value_or(IoQueue::Request()).kind, pb::IoRequest::WRITE);
-  EXPECT_EQ(queue.start_next(2).value_or(IoQueue::Request()).range, ByteRange(0, kBlockSize));
+  EXPECT_EQ(queue.start_next(2).value_or(IoQueue::Request()).range, (ByteRange{0, kBlockSize}));
 }
 
 }  // namespace

@@ -122,6 +122,7 @@ class FakeVolume final : public ResumableVolume {
   void resume(const pb::SavedVolume&, const PayloadReader&) override {}
   void collect_payloads(PayloadWriter&) const override {}
 
+  void raise_size(std::uint64_t size) override { content.resize(std::max(size, get_size())); }
   void refresh_config(WriteCallback) override {}
   void restore_idle_session() override {}
   void refresh_attachment(const pb::VolumeConfig&) override {}

@@ -126,6 +126,25 @@ TEST(VolumeServerUpgradeTest, ClientReceivesTheSameBytesAfterAnUpgradeAtAnyByte)
   }
 }
 
+TEST_F(VolumeServerTest, SuccessorWithAnOutdatedSizeFailsNoValidRequest) {
+  volume.content.resize(8 * kBlockSize);
+  stream->deliver(encode_handshake(false));
+  stream->take_output();
+  stream->deliver(encode_request(Command::kRead, 4 * kBlockSize, 1));
+  VolumeServer successor(process, pool, std::make_unique<FakeVolume>(), {"data"});
+  auto& next_volume = dynamic_cast<FakeVolume&>(successor.get_volume());
+  FakeStream* client = pass_on_connection(*this, successor);
+  client->deliver(encode_request(Command::kTrim, 7 * kBlockSize, 1));
+  next_volume.complete_requests();
+  const std::string success =
+      encode_integers(kSimpleReplyMagic, ErrorCode::kNone, std::uint64_t{7});
+  EXPECT_EQ(client->take_output(), success + '\0');
+  next_volume.content.resize(8 * kBlockSize);
+  successor.start_connections();
+  next_volume.complete_requests();
+  EXPECT_EQ(client->take_output(), success);
+}
+
 // Other volumes hold the whole pool.
 class FullPoolTest : public VolumeServerTest {
  protected:
