@@ -7,6 +7,7 @@
 #include "controller/etcd_keys.h"
 #include "protocol/placement.pb.h"
 #include "protocol/segment_layout.h"
+#include "sim/system/recovered_disk.h"
 
 namespace bulkhead::sim {
 namespace {
@@ -59,12 +60,16 @@ void Tenant::handle_record(const Zone::RecordHistory& history) {
     workload_.verdict.report("revived_snapshot", "volume {}: snapshot {} was deleted", volume_id_,
                              entry.snapshot_id());
   }
-  // A rebuild may end an attachment only if a member has lost its disk.
+  // A rebuild may end an attachment only if a member has lost its disk, or has no replica.
+  const auto lacks_replica = [&](ServerHost* server) {
+    return server->is_damaged() ||
+           !RecoveredDisk(workload_.world, *server).read_record(get_pair_id(volume_id_));
+  };
   const bool is_ended = record.attachment_secret().empty() &&
                         record.forced_detach_number() == record.attachment_number() &&
                         !history[history.size() - 2].attachment_secret().empty();
   if (!is_ended || workload_.zone.get_etcd().read_range({kRebuildKey})->entries.empty() ||
-      std::ranges::none_of(workload_.zone.get_members(record), &ServerHost::is_damaged)) {
+      std::ranges::none_of(workload_.zone.get_members(record), lacks_replica)) {
     return;
   }
   has_rebuild_ended_attachment_ = true;
