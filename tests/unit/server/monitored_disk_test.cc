@@ -78,7 +78,7 @@ class FlushMergingDisk final : public Disk {
  private:
   void flush_batch() {
     const Duration duration = time_per_write_ * std::ssize(completions_);
-    timer_.start(duration, [this, batch = std::exchange(completions_, {})]() mutable {
+    timer_.start(duration, [batch = std::exchange(completions_, {})]() mutable {
       for (Completion& completion : batch) completion(Status());
     });
   }
