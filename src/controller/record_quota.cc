@@ -29,9 +29,11 @@ Status check_segment_quota(const VolumeTable& table, const pb::Quota& quota,
   if (!has_quota(quota)) return {};
   const VolumeTable::TenantUsage& usage = table.get_tenant_usage(tenant);
   std::uint64_t count = added_count;
-  for (const auto& [name, id] : usage.names_and_ids) count += table.count_segment_records(id);
-  for (const auto& [time, id] : usage.soft_deleted_volumes)
-    count += table.count_segment_records(id);
+  const auto add_segments = [&](VolumeId id) {
+    count += std::max<std::uint64_t>(table.count_segment_records(id), 1) - 1;
+  };
+  for (const auto& [name, id] : usage.names_and_ids) add_segments(id);
+  for (const auto& [time, id] : usage.soft_deleted_volumes) add_segments(id);
   if (count <= get_segment_limit(quota)) return {};
   return make_error(StatusCode::kOutOfRange,
                     "the tenant would have {} segments besides each volume's first, and its quota "
