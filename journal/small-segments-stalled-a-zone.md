@@ -10,10 +10,9 @@ did count each segment as a volume.
 
 **Fix.** A tenant may have 20,000 segments besides each volume's first. Restorable volumes count, or a loop of creates and deletes would pass
 the limit. Placement gives no new volume to a shard with 32,768 replicas, which bounds all tenants together. Tombstones of later segments
-have their own count, which refuses only new segments.
+have their own count, which refuses only new segments. `max-size` is 0 while the quota of purged volumes is used up.
 
 **Cost.** A tenant that is above the new limit keeps its volumes, and cannot add segments until it purges some or gets a higher quota of
-volumes. A server's reports and rejoins still take time in proportion to its replicas. `max-size` still ignores the limit of 10,000
-purged volumes an hour.
+volumes. A server's reports and rejoins still take time in proportion to its replicas.
 
 **Tests.** `RecordQuotaTest.SegmentsOfLiveRestorableAndPurgedVolumesAreLimited`, and `VolumePlacerTest.NodeWithTooManyReplicasGetsNoNewVolume`.

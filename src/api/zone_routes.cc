@@ -49,7 +49,8 @@ void apply_quota_to_max_size(const CallPointer& call, ZoneClient& zone, std::uin
         pb::UsagePage::Entry usage;
         if (!reply.usage_page().entries().empty()) usage = reply.usage_page().entries(0);
         std::uint64_t quota_bytes = kMaxVolumeSize;
-        if (claims.quota_volume_count != 0 && usage.volume_count() >= claims.quota_volume_count) {
+        if (reply.usage_page().is_tombstone_quota_used() ||
+            (claims.quota_volume_count != 0 && usage.volume_count() >= claims.quota_volume_count)) {
           quota_bytes = 0;
         } else if (claims.quota_size_bytes != 0) {
           quota_bytes =

@@ -114,6 +114,8 @@ void AdminService::handle_call(const AdminCallPointer& call) {
       break;
     case Request::kListUsage:
       *reply.mutable_usage_page() = list_usage(zone_, request);
+      reply.mutable_usage_page()->set_is_tombstone_quota_used(
+          !configs_.get_tombstones().check_quota(request.quota(), request.tenant()).ok());
       break;
     case Request::kListEvents: {
       VolumeId id;

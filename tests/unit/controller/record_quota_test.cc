@@ -15,7 +15,9 @@ class RecordQuotaTest : public ZoneTest {
   RecordQuotaTest() { set_node_capacity(64 * kGiB); }
 
   Status call_with_quota(const std::string& text, const char* tenant = "alice") {
-    return call(fmt::format("tenant: '{}' quota {{volume_count: 5000}} {}", tenant, text)).status();
+    return call(fmt::format("tenant: '{}' quota {{volume_count: 5000 limit_ceilings {{}}}} {}",
+                            tenant, text))
+        .status();
   }
   Status create_segments(const std::string& name, std::uint64_t count,
                          const char* tenant = "alice") {
@@ -40,7 +42,7 @@ TEST_F(RecordQuotaTest, SegmentsOfLiveRestorableAndPurgedVolumesAreLimited) {
   for (int index = 1; index < 20; ++index)
     ASSERT_TRUE(
         call_with_quota(fmt::format("volume {{name: 'v{}'}} delete_volume {{}}", index)).ok());
-  ASSERT_TRUE(create_segments("more", 1001).ok());
+  ASSERT_EQ(create_segments("more", 1001), Status());
   ASSERT_TRUE(call_with_quota("volume {name: 'more'} delete_volume {}").ok());
   EXPECT_THAT(get_message(create_segments("last", 2)), HasSubstr("20000 deleted segments"));
   EXPECT_TRUE(call_with_quota("create_volume {name: 'last' size_bytes: 4096}").ok());

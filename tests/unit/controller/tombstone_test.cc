@@ -42,6 +42,10 @@ TEST_F(TombstoneTest, LoopOfCreatesAndDeletesIsBoundedWhileAnotherServerIsAway) 
   }
   EXPECT_EQ(create_and_delete_batch("flood"), StatusCode::kOutOfRange);
   EXPECT_EQ(count_tombstones(), TombstoneCollector::kMaxRecentCount);
+  EXPECT_TRUE(call("tenant: 'flood' quota {volume_count: 1} list_usage {}")
+                  .value()
+                  .usage_page()
+                  .is_tombstone_quota_used());
   EXPECT_EQ(create_and_delete_batch("other"), StatusCode::kOk);
 
   world_.run_for(TombstoneCollector::kRetention + 1min);
