@@ -48,7 +48,7 @@ void SnapshotManager::apply_plan(const pb::SnapshotPlan& plan) {
     delete_snapshot(SnapshotId(snapshot_id));
 
   Goal& goal = goals_.try_emplace(id, context_.runtime).first->second;
-  goal.snapshots.clear();
+  const std::vector<pb::HeldSnapshot> previous = std::exchange(goal.snapshots, {});
   for (const pb::SnapshotPlan::Entry& entry : plan.snapshots()) {
     if (entry.label().ByteSizeLong() > kMaxSnapshotLabelSize) {
       spdlog::error("volume {}: ignoring snapshot {}, whose label has {} bytes; the limit is {}",
@@ -74,6 +74,12 @@ void SnapshotManager::apply_plan(const pb::SnapshotPlan& plan) {
     }
   }
   std::ranges::sort(goal.snapshots, std::greater(), &pb::HeldSnapshot::snapshot_id);
+  // The backoff was for other snapshots.
+  if (!std::ranges::equal(previous, goal.snapshots, {}, &pb::HeldSnapshot::cut_id,
+                          &pb::HeldSnapshot::cut_id)) {
+    goal.failure_count = 0;
+    goal.retry_timer.stop();
+  }
   update_replica(id);
 }
 

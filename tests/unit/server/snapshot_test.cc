@@ -271,6 +271,21 @@ TEST_F(ServerSnapshotTest, NewMemberTakesWritesFirstAndThenOnlyTheDifferences) {
   EXPECT_EQ(get_store(2).get_pinned_bytes(), get_store(0).get_pinned_bytes());
 }
 
+// After a restore of etcd, a segment's plan may at first list a deleted snapshot.
+TEST_F(ServerSnapshotTest, BackoffForASnapshotThatNobodyHoldsDelaysNoOther) {
+  diverge_from_snapshot();
+  const pb::SnapshotPlan current = plan;
+  plan.mutable_snapshots(0)->set_snapshot_id(2);
+  plan.mutable_snapshots(0)->set_cut_id(current.snapshots(0).cut_id() + 1);
+  replace_peer(0, 2, pb::CopyGrant::MOVE);
+  publish_plan();
+  world.run_for(60s);
+  ASSERT_EQ(find_cut_id(2, 1), 0);
+  plan = current;
+  publish_plan();
+  EXPECT_TRUE(world.run_until([&] { return find_cut_id(2, 1) != 0; }, 1s));
+}
+
 TEST_F(ServerSnapshotTest, FetchKeepsWhatSnapshotsShareThroughReverts) {
   constexpr std::uint64_t kLastSnapshotId = 8;
   for (const std::uint64_t id : {1, 2}) {
