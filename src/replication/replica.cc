@@ -132,8 +132,11 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
     has_every_write_ = false;
     ++session_generation_;
   }
-  // A revert changes a detached volume, so the detach no longer proves that nothing is missing.
-  if (has_pending_revert(config)) record_.clear_detached_attachment_number();
+  // A revert changes a detached volume, and any call that this replica has missed may have been a
+  // revert that has since completed. A proven replica stores the detach again below.
+  if (has_pending_revert(config) || config.change_count() != get_config().change_count()) {
+    record_.clear_detached_attachment_number();
+  }
   *record_.mutable_config() = config;
   role_ = derive_role();
   if (is_member() && get_integrity() == Integrity::kProven) verify();

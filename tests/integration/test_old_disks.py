@@ -96,6 +96,31 @@ def test_snapshot_of_an_old_disk_waits_and_has_the_acknowledged_write(volume, tm
     assert read_range(connect_nbd(cluster.attach_volume("clone")), BLOCK_SIZE) == NEW_BLOCK
 
 
+def test_stored_detach_is_no_witness_after_a_revert(volume, tmp_path):
+    cluster = volume.cluster
+    cluster.cli.run("snapshot", "create", "a/db@good")
+    write_range(volume.handle, NEW_BLOCK)
+    volume.handle.shutdown()
+    cluster.cli.run("volume", "detach", "a/db")
+    cluster.pause_processes(volume.primary)
+    volume.save_disk(volume.primary, tmp_path / "image")
+    cluster.resume_processes(volume.primary)
+    cluster.cli.run("volume", "revert", "a/db@good")
+    cluster.kill_processes(*volume.controllers)
+    cluster.kill_processes(volume.primary, volume.mirror)
+    shutil.move(tmp_path / "image", volume.get_disk_path(volume.primary))
+    cluster.start_processes(volume.primary, *volume.controllers)
+
+    # The controller may also have stored a later mark, which makes the replica suspect.
+    wait_until(lambda: f"{volume.mirror} is down" in cluster.cli.try_run(
+        "volume", "show", "a/db").stdout, "the mirror is down")
+    time.sleep(2)
+    assert cluster.cli.run("volume", "show", "a/db")["health"] == "unavailable"
+    cluster.start_processes(volume.mirror)
+    cluster.wait_for_health("db")
+    assert read_range(connect_nbd(cluster.attach_volume("db")), BLOCK_SIZE) == OLD_BLOCK
+
+
 @pytest.mark.parametrize("role", ["primary", "mirror"])
 def test_writer_is_a_witness_for_either_member(volume, role):
     volume.cluster.kill_processes(*volume.controllers)

@@ -121,6 +121,27 @@ TEST_F(WitnessTest, PeerWithoutAReplicaReleasesIt) {
   EXPECT_EQ(read_in_new_client(), 0);
 }
 
+// The controller's config does not show whether such a call was a revert.
+TEST_F(WitnessTest, StoredDetachIsAWitnessUnlessTheDiskHasMissedACall) {
+  config.set_attachment_number(config.attachment_number() + 1);
+  config.clear_attachment_secret();
+  publish_config({0, 1});
+  world.run_for(1s);
+  const sim::Medium::Image image = servers[0].medium->get_image();
+  config.set_change_count(config.change_count() + 1);
+  publish_config({0, 1});
+  world.run_for(1s);
+  kill_server(1);
+  restart_server(0);
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kProven);
+
+  kill_server(0);
+  servers[0].medium->restore(image);
+  start_server(0);
+  world.run_for(2s);
+  EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::UNPROVEN);
+}
+
 TEST_F(WitnessTest, CleanStopVerifiesIt) {
   get_client_process(0).pause();
   kill_server(1);
