@@ -8,6 +8,8 @@ connection that the zone's listings share, and the API sent that request first o
 **Fix.** The API refuses a path or query that is not UTF-8. In addition, the controller and the placement service answer
 a request that they cannot parse with an error if its id was read, so it fails alone, also from an API of an older release.
 
+The first version refused such a target in the HTTP parser, whose property test rightly expects any bytes to survive encoding.
+
 **Cost.** None.
 
 **Tests.** `ApiServiceTest.RefusesATargetThatIsNotUtf8`, `ZoneTest.RequestThatCannotBeParsedFailsAlone`.

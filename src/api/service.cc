@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <boost/locale/utf.hpp>
 #include <limits>
 
 #include "api/json_reader.h"
@@ -26,6 +27,25 @@ std::shared_ptr<CallGate> create_shared_worker_pool(Runtime& runtime) {
                       .breaker = {.failure_threshold = kUnlimited},
                       .max_queue_length = kUnlimited,
                       .max_queue_delay = ApiService::kMaxTimeout});
+}
+
+bool is_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  const char* end = text.data() + text.size();
+  for (const char* next = text.data(); next != end;) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, end))) return false;
+  }
+  return true;
+}
+
+// The parameters become protobuf strings, which a zone cannot parse unless they are UTF-8.
+Status check_parameters_are_utf8(const RoutedCall::Parameters& parameters) {
+  for (const auto& [key, value] : parameters) {
+    if (is_utf8(value)) continue;
+    return make_error(StatusCode::kInvalidArgument, "parameter '{}' is invalid: it is not UTF-8",
+                      key);
+  }
+  return {};
 }
 
 Result<Duration> read_timeout(const HttpRequest& request) {
@@ -114,6 +134,8 @@ Status ApiService::start_call(const Route& route, const CallPointer& call) {
     if (std::ranges::find(route.query_keys, key) != route.query_keys.end()) continue;
     return make_error(StatusCode::kInvalidArgument, "query parameter '{}' is unknown", key);
   }
+  BULKHEAD_RETURN_IF_ERROR(check_parameters_are_utf8(call->path_parameters));
+  BULKHEAD_RETURN_IF_ERROR(check_parameters_are_utf8(call->query));
   // An ignored field could be a guard, such as a revision, that the caller relies on.
   if (route.method == "GET" || route.method == "DELETE")
     BULKHEAD_RETURN_IF_ERROR(JsonReader::parse(call->request.body).finish());

@@ -1,23 +1,10 @@
 #include "http/message.h"
 
 #include <boost/beast/core/string.hpp>
-#include <boost/locale/utf.hpp>
 #include <boost/url.hpp>
 #include <boost/url/src.hpp>
 
 namespace bulkhead {
-namespace {
-
-bool is_utf8(std::string_view text) {
-  namespace utf = boost::locale::utf;
-  for (const char* next = text.data(); next != text.data() + text.size();) {
-    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, text.data() + text.size())))
-      return false;
-  }
-  return true;
-}
-
-}  // namespace
 
 std::optional<std::string_view> find_header(const HttpHeaders& headers, std::string_view name) {
   for (const auto& [header_name, value] : headers) {
@@ -30,10 +17,6 @@ Result<HttpTarget> parse_target(std::string_view target) {
   const auto url = boost::urls::parse_origin_form(target);
   if (!url) {
     return absl::InvalidArgumentError("the request target is not a percent-encoded absolute path");
-  }
-  if (!is_utf8(url->path()) || !is_utf8(url->query())) {
-    return absl::InvalidArgumentError(
-        "the request target is invalid: its decoded text is not UTF-8");
   }
   HttpTarget result;
   for (std::string segment : url->segments()) result.segments.push_back(std::move(segment));

@@ -313,8 +313,9 @@ TEST_F(ApiServiceTest, NewInstanceIssuesNoTokenUntilItHasReadMostZones) {
 }
 
 TEST_F(ApiServiceTest, RefusesATargetThatIsNotUtf8) {
-  for (const char* target : {"/v1/volumes?search=caf%E9", "/v1/volumes?host=%ED%A0%80",
-                             "/v1/zones/a/usage?page_token=%C3", "/v1/zones/a/servers/%FF"}) {
+  for (const char* target :
+       {"/v1/volumes?search=caf%E9", "/v1/volumes?host=%ED%A0%80",
+        "/v1/zones/a/usage?page_token=%C3", "/v1/zones/a/servers/%FF/stop-forecast"}) {
     const Outcome outcome = send_request(make_request("GET", target));
     EXPECT_EQ(outcome.response.status, 400) << target;
     EXPECT_THAT(outcome.response.body, HasSubstr("UTF-8"));
