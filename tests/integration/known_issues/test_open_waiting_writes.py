@@ -1,0 +1,78 @@
+"""Writes that wait take bounded memory, delay no other request, and have their cause named."""
+
+import re
+from pathlib import Path
+
+import nbd
+
+from harness import MIB, connect_nbd, generate_data, poll_command, wait_until, write_range
+from harness.known_issue import check_promise, mark_known_issue, repeat_for
+from harness.zone_load import attach_volumes
+from test_activity import list_events
+from test_agent_upgrade import start_write
+from test_pinned_space import BLOCK, create_snapshotted_volume
+
+
+def get_resident_bytes(pid):
+    return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024
+
+
+def start_overwrite(handle, size):
+    buffer = nbd.Buffer.from_bytearray(bytearray(generate_data(MIB, 1)))
+    for offset in range(0, size, MIB):
+        handle.aio_pwrite(buffer, offset)
+
+
+def wait_for_space_wait(cluster, handle):
+    def is_waiting():
+        while handle.poll(50):
+            pass
+        return cluster.get_volume("db")["is_waiting_for_snapshot_space"]
+
+    wait_until(is_waiting, "a write waits for snapshot space", 120)
+
+
+@mark_known_issue("A server's memory grows with each volume whose writes wait for a mirror")
+def test_stalled_volumes_keep_a_shard_within_its_memory_bound(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="512MiB", shards=1)
+    handles = [connect_nbd(volume["nbd_uri"]) for volume in attach_volumes(cluster, 40)]
+    pid = cluster.get_process("a-server-1").pid
+    initial_bytes = get_resident_bytes(pid)
+    cluster.kill_processes("a-server-2")
+    for handle in handles:
+        start_overwrite(handle, 8 * MIB)
+    for _ in repeat_for(90):
+        while sum(handle.poll(0) for handle in handles):
+            pass
+        growth = (get_resident_bytes(pid) - initial_bytes) // MIB
+        check_promise(growth < 200, f"the server grew by {growth} MiB; expected about 100")
+
+
+@mark_known_issue("64 MiB of writes that wait for snapshot space stall their NBD connection")
+def test_waiting_writes_leave_their_connection_to_a_write_that_needs_no_space(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB")
+    cluster.create_volume("db", 112 * MIB)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, generate_data(MIB) * 104)
+    cluster.cli.run("snapshot", "create", "db@one")
+    start_overwrite(handle, 104 * MIB)
+    wait_for_space_wait(cluster, handle)
+    check_promise(poll_command(handle, start_write(handle, BLOCK, 108 * MIB), 8),
+                  "a write to a blank chunk has waited 8 s")
+
+
+@mark_known_issue("The events blame a wait for snapshot space on a slow disk or link")
+def test_events_do_not_blame_a_member_for_a_wait_for_snapshot_space(start_cluster):
+    for _ in range(3):  # A reconnection during the wait gives the stall another cause.
+        cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+        handle = create_snapshotted_volume(cluster, 40 * MIB)
+        cookie = handle.aio_trim(40 * MIB, 0)
+        wait_for_space_wait(cluster, handle)
+        assert not poll_command(handle, cookie, 6)
+        cluster.cli.run("snapshot", "delete", "db@one")
+        assert poll_command(handle, cookie, 60)
+        for _ in repeat_for(15):
+            for event in list_events(cluster, "--volume", "db"):
+                check_promise(event["cause"] != "slow_member" or event["duration_seconds"] < 5,
+                              event["description"])
+        cluster.stop()
