@@ -27,7 +27,8 @@ In one they are powered off, in the other cut off. Everything outside the partit
 neither. Inside the partition, the second run equals one in which the control plane is down and nothing was promoted, where the pair has to
 serve. Only knowledge from outside the network separates the runs, so `server remove --force` says that the server must be powered off.
 
-**Cost.** After a power loss of both members, a promotion needs one forced removal. After a loss of etcd, the volumes of restarted servers wait for
+**Cost.** After a power loss of both members, a promotion needs one forced removal. So it may after two crashes: under load,
+the independent check had a killed server whose exit was not seen, probably because unread data turned its FIN into a reset. After a loss of etcd, the volumes of restarted servers wait for
 `rebuild accept`, which after a power loss of the site is all of them.
 
 **Tests.** `PromotionTest`, `RebuildTest.PairWithARestartedMemberWaitsForTheOperator`, `test_pair_that_a_promotion_replaced_never_serves_again`, and the

@@ -180,6 +180,11 @@ class Cluster:
 
         return wait_until(find_match, f"volume {name} is {health}", timeout_seconds)
 
+    def force_removal(self, server: str, zone: str = "a") -> None:
+        """Waits until the controller takes the server for down."""
+        removal = ("server", "remove", server, "--zone", zone, "--force")
+        wait_until(lambda: self.cli.try_run(*removal).returncode == 0, f"{server} is removed", 60)
+
     def get_recovery_status(self, zone: str = "a") -> Any:
         return self.cli.run("recovery", "status", "--zone", zone)
 

@@ -41,7 +41,6 @@ def accept_rebuild(cluster: Cluster, *lost_server_names: str) -> None:
     expected_names = set(list_names(cluster, "server")) - set(lost_server_names)
     wait_until(have_servers_reported, "the servers have reported", 60)
     for name in lost_server_names:
-        removal = ("server", "remove", name, "--zone", "a", "--force")
-        wait_until(lambda: cluster.cli.try_run(*removal).returncode == 0, f"{name} is removed", 60)
+        cluster.force_removal(name)
     wait_until(lambda: cluster.cli.try_run("rebuild", "accept", "--zone", "a").returncode == 0,
                "the rebuild is accepted", 60)

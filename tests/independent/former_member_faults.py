@@ -28,15 +28,15 @@ def run_delta_copy_episode(testbed: Testbed, generator: random.Random) -> None:
         volume.compare_replicas()
 
 
-def check_promotion_is_refused(testbed: Testbed, arguments: tuple[str, ...]) -> None:
-    """Two paused members cannot be told from a pair that is cut off and still serves."""
+def try_promotion(testbed: Testbed, arguments: tuple[str, ...]) -> bool:
+    """Returns False if the controller has seen neither member stop."""
     try:
         repeat_command(testbed, ("usable",), *arguments)
     except CommandError as error:
         if "may only be cut off" not in str(error):
             raise
-    else:
-        raise RuntimeError("a promotion succeeded although no member had stopped")
+        return False
+    return True
 
 
 def run_promotion_episode(testbed: Testbed, generator: random.Random) -> None:
@@ -66,10 +66,11 @@ def run_promotion_episode(testbed: Testbed, generator: random.Random) -> None:
                        f"{former_member} to report its copy")
             promotion = ("volume", "promote", volume.id, "--from", former_member,
                          "--accept-data-loss")
-            if "kill" not in methods:
-                check_promotion_is_refused(testbed, promotion)
+            if not try_promotion(testbed, promotion):
                 cluster.run_client("server", "remove", members[0], "--zone", ZONE, "--force")
-            repeat_command(testbed, ("usable",), *promotion)
+                repeat_command(testbed, ("usable",), *promotion)
+            elif "kill" not in methods:
+                raise RuntimeError("a promotion succeeded although both members were only paused")
             testbed.set_budget(DEFAULT_BUDGET)
             volume.values = former_values
             volume.attach_volume()

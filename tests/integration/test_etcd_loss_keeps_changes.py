@@ -44,7 +44,7 @@ def test_fenced_host_stays_fenced_without_the_member_that_stored_it(
     other_cli = cluster.create_cli_for_agent(other_agent)
     backup_path = back_up_etcd(cluster, tmp_path)
     stopped_servers = [mirror] if has_second_server else [mirror, spare]
-    cluster.kill_processes(*stopped_servers)
+    cluster.stop_processes(*stopped_servers)
     cluster.pause_processes(fenced_agent)
     other_cli.run("volume", "detach", "a/db", "--force")
 
@@ -64,7 +64,7 @@ def test_attach_that_no_member_has_seen_outlives_etcd(cluster, tmp_path):
     cluster.wait_for_health("db")
     backup_path = back_up_etcd(cluster, tmp_path)
     members = volume["primary"], volume["mirror"]
-    cluster.kill_processes(*members)
+    cluster.stop_processes(*members)
     handle = connect_nbd(cluster.attach_volume("db"))
     cookie = submit_write(handle)
 
@@ -83,7 +83,7 @@ def test_deletions_that_a_member_has_missed_outlive_etcd(cluster):
     purged = cluster.create_volume("purged", MIB)
     stopped_servers = {purged["primary"], purged["mirror"]}
     cluster.wait_for_health("purged")
-    cluster.kill_processes(*stopped_servers)
+    cluster.stop_processes(*stopped_servers)
     cluster.cli.run("volume", "delete", "a/purged", "--purge")
     cluster.cli.run("snapshot", "delete", "a/db@deleted")
     if mirror not in stopped_servers:

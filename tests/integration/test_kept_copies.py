@@ -49,6 +49,7 @@ def test_last_copy_is_kept_promoted_and_outlives_the_old_members(start_cluster, 
     assert export["may_be_outdated"] and export["epoch"] < volume["epoch"]
     cluster.start_processes(former)
 
+    cluster.force_removal(members[1])
     promotion = ("volume", "promote", "a/db", "--from", former, "--accept-data-loss")
     wait_until(lambda: cluster.cli.try_run(*promotion).returncode == 0, "the copy is promoted")
     handle = connect_nbd(cluster.attach_volume("db"))

@@ -27,7 +27,8 @@ def get_members(cluster: Cluster, name: str) -> tuple[str, str]:
 def test_forced_detach_succeeds_only_once_it_survives_any_restart(
     start_cluster: Callable[..., Cluster],
 ) -> None:
-    cluster = start_cluster(servers_per_zone=2)
+    cluster = start_cluster(servers_per_zone=3)
+    cluster.cli.run("server", "drain", "a-server-3", "--zone", "a")  # It only stores hints.
     cluster.create_volume("db", MIB)
     handle = connect_nbd(cluster.attach_volume("a/db"))
     write_range(handle, b"o" * 4096)
@@ -159,6 +160,7 @@ def test_operator_promotes_the_last_surviving_copy(start_cluster: Callable[..., 
         cluster.cli.run_failing("volume", "promote", *selection))
     assert cluster.get_volume("a/db")["health"] == "unavailable"
 
+    cluster.force_removal(lost_members[1])
     volume = cluster.cli.run("volume", "promote", *selection, "--accept-data-loss")
     assert (volume["primary"], volume["attached_host"]) == (former_member, None)
     handle = connect_nbd(cluster.attach_volume("a/db"))

@@ -18,7 +18,8 @@ def test_fence_of_a_lone_server_outlives_etcd_and_an_old_disk(start_cluster, tmp
     cluster.attach_volume("db")
     primary, mirror = volume["primary"], volume["mirror"]
     disk_path = cluster.get_process(primary).data_directory / "disk"
-    cluster.kill_processes(mirror, *list_names(cluster, "agent"))
+    cluster.kill_processes(*list_names(cluster, "agent"))
+    cluster.stop_processes(mirror)
     cluster.stop_processes(primary)
     subprocess.run(["cp", "--sparse=always", disk_path, tmp_path / "image"], check=True)
     cluster.start_processes(primary)
