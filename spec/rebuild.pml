@@ -152,6 +152,7 @@ proctype Controller() {
   :: d_step { phase == RUNNING -> phase = REBUILDING }
   :: d_step {
       can_finish && contains(confirming_nodes, members_of(rebuilt_version)) ->
+      assert(is_complete(source_of(rebuilt_version)) || is_complete(target_of(rebuilt_version)));
       assert(can_catch_up(configs[rebuilt_version].source) && can_catch_up(configs[rebuilt_version].target));
       phase = REBUILT
     }

@@ -28,6 +28,29 @@ bool has_taken_effect(const pb::ControllerRequest& request, const Status& status
          (request.has_undelete_volume() && absl::IsFailedPrecondition(status));
 }
 
+bool reports_ended_attachment(const pb::ControllerRequest& request, const Status& status) {
+  return (request.has_attach_volume() && absl::IsAborted(status)) ||
+         (request.has_detach_volume() &&
+          (absl::IsAborted(status) || absl::IsFailedPrecondition(status)));
+}
+
+// One member's replica is gone, and the other member has restarted since a controller checked it.
+bool may_lack_fence(Workload& workload, const pb::VolumeRecord& record) {
+  const PairId pair_id(record.volume_id());
+  bool is_replica_gone = false;
+  for (const NodeId id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
+    ServerHost& server = workload.zone.get_server(id);
+    if (workload.zone.find_node_record(id)->is_replaced() ||
+        !RecoveredDisk(workload.world, server).read_record(pair_id)) {
+      is_replica_gone = true;
+    } else if (Node* node = server.get_node()) {
+      const Replica* replica = node->get_replicas().find_replica(pair_id);
+      if (replica != nullptr && replica->is_checked()) return false;
+    }
+  }
+  return is_replica_gone;
+}
+
 }  // namespace
 
 Tenant::Tenant(Workload& workload, std::string name)
@@ -60,16 +83,11 @@ void Tenant::handle_record(const Zone::RecordHistory& history) {
     workload_.verdict.report("revived_snapshot", "volume {}: snapshot {} was deleted", volume_id_,
                              entry.snapshot_id());
   }
-  // A rebuild may end an attachment only if a member has lost its disk, or has no replica.
-  const auto lacks_replica = [&](ServerHost* server) {
-    return server->is_damaged() ||
-           !RecoveredDisk(workload_.world, *server).read_record(get_pair_id(volume_id_));
-  };
   const bool is_ended = record.attachment_secret().empty() &&
                         record.forced_detach_number() == record.attachment_number() &&
                         !history[history.size() - 2].attachment_secret().empty();
   if (!is_ended || workload_.zone.get_etcd().read_range({kRebuildKey})->entries.empty() ||
-      std::ranges::none_of(workload_.zone.get_members(record), lacks_replica)) {
+      !may_lack_fence(workload_, record)) {
     return;
   }
   has_rebuild_ended_attachment_ = true;
@@ -419,7 +437,7 @@ void Tenant::send_request(const pb::ControllerRequest& request, std::uint64_t er
         const bool is_key_lost = erase_count != workload_.zone.get_etcd().get_erase_count();
         if (reply.ok() || is_refusal_allowed(request, reply.status()) ||
             (is_key_lost && has_taken_effect(request, reply.status())) ||
-            (has_rebuild_ended_attachment_ && !is_transient(reply.status()))) {
+            (has_rebuild_ended_attachment_ && reports_ended_attachment(request, reply.status()))) {
           if (!is_repeatable(request)) --workload_.pending_call_count;
           if (reply.ok() && reply->volume().config().is_deleted())
             workload_.purged_volume_ids.emplace(reply->volume().config().volume_id());

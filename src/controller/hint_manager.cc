@@ -199,7 +199,20 @@ void HintManager::scan_hints() {
        count > 0 && !hints.empty(); --count) {
     const auto next = hints.upper_bound(last_scanned_id_);
     last_scanned_id_ = (next != hints.end() ? next : hints.begin())->first;
+    replace_lost_hints(last_scanned_id_);
     release_if_stored(last_scanned_id_);
+  }
+}
+
+// A holder that is down may be removed. If it returns instead, it reports its hint again.
+void HintManager::replace_lost_hints(VolumeId id) {
+  const pb::VolumeRecord* record = zone_.volumes.find(id);
+  if (record == nullptr || record->is_unconfirmed()) return;
+  const HintTable::Sizes sizes = zone_.hints.get_hints().at(id);
+  for (const auto& [node_id, size] : sizes) {
+    if (zone_.nodes.get_node(node_id).liveness != Liveness::kDown) continue;
+    zone_.hints.erase_hint(node_id, id);
+    unstored_ids_.insert(id);
   }
 }
 

@@ -48,13 +48,14 @@ class HintManager {
   void spread_tombstone(const pb::VolumeRecord& record);
   void retry_unstored_records();
   void scan_hints();
+  void replace_lost_hints(VolumeId id);
   void release_if_stored(VolumeId id);
   void release_hints(VolumeId id);
 
   Runtime& runtime_;
   ZoneState& zone_;
   NodeService& nodes_;
-  std::set<VolumeId> unstored_ids_;  // Their calls have ended as pending in this term.
+  std::set<VolumeId> unstored_ids_;  // Their calls have ended as pending, or a holder is down.
   VolumeId last_retried_id_;
   VolumeId last_scanned_id_;
   Timer scan_timer_;

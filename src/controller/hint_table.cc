@@ -19,6 +19,12 @@ void HintTable::add_hint(NodeId node_id, const pb::VolumeConfig& hint) {
   bytes_by_node_[node_id] += size;
 }
 
+void HintTable::erase_hint(NodeId node_id, VolumeId id) {
+  Sizes& sizes = hints_.at(id);
+  bytes_by_node_[node_id] -= sizes.extract(node_id).mapped();
+  if (sizes.empty()) hints_.erase(id);
+}
+
 HintTable::Sizes HintTable::extract_hints(VolumeId id) {
   auto entry = hints_.extract(id);
   if (!entry) return {};

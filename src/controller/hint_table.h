@@ -21,6 +21,7 @@ class HintTable {
   [[nodiscard]] bool has_room(NodeId node_id, const pb::VolumeConfig& hint) const;
   // Replaces the node's previous hint of the volume.
   void add_hint(NodeId node_id, const pb::VolumeConfig& hint);
+  void erase_hint(NodeId node_id, VolumeId id);  // The hint must exist.
   Sizes extract_hints(VolumeId id);
   [[nodiscard]] const absl::btree_map<VolumeId, Sizes>& get_hints() const { return hints_; }
 

@@ -140,7 +140,7 @@ def test_volume_on_unknown_late_servers_waits_and_keeps_its_data(cluster: Cluste
     assert cluster.cli.run("volume", "list")["unreachable_zones"] == ["a"]
 
     cluster.start_processes(*members)
-    wait_until(lambda: "rebuild accept" in cluster.cli.try_run("status").stdout, "status asks", 60)
+    wait_until(lambda: "rebuild accept" in cluster.cli.try_run("status").stdout, "status asks")
     accept_rebuild(cluster)
     write_range(handle, generate_data(4096), DATA_SIZE)
     assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, 1)

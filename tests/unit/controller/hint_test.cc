@@ -209,6 +209,14 @@ TEST_F(HintTest, PurgeOutlivesEtcdAndTheDisksOfBothMembers) {
   EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound);
 }
 
+TEST_F(HintTest, AnotherServerTakesTheHintOfAHolderThatStops) {
+  cut_off_nodes({2});
+  call_for_volume(kAttach);
+  const bool is_third_holder = get_node(NodeId(3)).hints.contains(id_);
+  stop_node(NodeId(is_third_holder ? 3 : 4));
+  EXPECT_TRUE(get_node(NodeId(is_third_holder ? 4 : 3)).hints.contains(id_));
+}
+
 TEST_F(HintTest, NextLeaderReleasesHintsOnceTheMemberIsBack) {
   cut_off_nodes({2});
   call_for_volume(kAttach);
