@@ -31,26 +31,28 @@ class ControlPlaneOutage(Scenario):
         # Without a controller, no volume has changed its members.
         self.affected_ids = run.initial_listing.find_volumes_on([self.victims[0].name])
         self.restarted_at = run.record_event(f"{self.victims[0].name} restarted")
-        run.add_write_gate(mark_index, self.restarted_at, self.affected_ids)
         testbed.start_processes(self.victims)
         time.sleep(run.scale_duration(60, minimum_seconds=8))
         self.ended_at = run.record_event("control plane and API restarted")
+        # The restarted server's disk may be an old one, which only a controller can tell.
+        run.add_write_gate(mark_index, self.ended_at, self.affected_ids)
         testbed.start_processes(processes)
+        time.sleep(self.ended_at - self.restarted_at)
 
     def evaluate(self, run: Run) -> None:
         result = run.result
-        stalls = run.list_stalls(self.affected_ids, self.restarted_at, self.ended_at)
+        stalls = run.list_stalls(self.affected_ids, self.ended_at)
         healthy_ids = run.writer_ids - self.affected_ids
         other_stalls = [
             stall for kind in ("write_stall", "read_stall")
             for stall in run.list_stalls(healthy_ids, self.started_at, self.ended_at, kind)]
         # Waiting for the control plane would take at least this long.
         limit_seconds = 0.9 * (self.ended_at - self.restarted_at)
-        result.add_check("the restarted server's volumes: write stall max, s",
+        result.add_check("the restarted server's volumes: write stall after the outage, max, s",
                          find_maximum(stalls), "<=", limit_seconds)
         result.add_check("healthy pairs: stall max, s", find_maximum(other_stalls), "<=",
                          limit_seconds)
-        result.measures["write_stall_after_the_restart"] = summarize_stalls(stalls)
+        result.measures["write_stall_after_the_outage"] = summarize_stalls(stalls)
 
 
 class PowerBlip(Scenario):
