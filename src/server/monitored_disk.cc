@@ -1,11 +1,15 @@
 #include "server/monitored_disk.h"
 
+#include <algorithm>
+
 namespace bulkhead {
 namespace {
 
 // The slowest disk that is acceptable.
 constexpr Duration kOperationTime = std::chrono::milliseconds(5);
 constexpr double kBytesPerSecond = 20e6;
+// For how long later operations may overtake one. A disk that hangs writes can go on serving reads.
+constexpr Duration kMaxOvertakeTime = std::chrono::seconds(5);
 
 Duration compute_transfer_time(std::uint64_t byte_count) {
   return from_seconds(static_cast<double>(byte_count) / kBytesPerSecond);
@@ -15,8 +19,10 @@ Duration compute_transfer_time(std::uint64_t byte_count) {
 
 // Writes that share a flush complete together, so the disk may have done most of their work.
 void MonitoredDisk::record_wait(const Operation& operation, Time now) {
-  const Duration work = operation.own_work + completed_work_ - operation.earlier_work +
-                        outstanding_write_time_ - operation.write_time;
+  const Duration other_work =
+      std::min(completed_work_ - operation.earlier_work, operation.queued_work + kMaxOvertakeTime);
+  const Duration work =
+      operation.own_work + other_work + outstanding_write_time_ - operation.write_time;
   slowness_.record_wait(operation.started_at + work, now);
 }
 
@@ -50,12 +56,15 @@ Disk::Completion MonitoredDisk::start_operation(std::uint64_t read_bytes,
   const Duration work = kOperationTime + compute_transfer_time(read_bytes) + write_time;
   outstanding_write_time_ += write_time;
   // A deque keeps its elements in place as it grows and shrinks at its ends.
-  Operation& operation = operations_.emplace_back(
-      Operation{runtime_.get_time(), work, write_time, completed_work_, std::move(completion)});
+  Operation& operation =
+      operations_.emplace_back(Operation{runtime_.get_time(), work, write_time, completed_work_,
+                                         outstanding_work_, std::move(completion)});
+  outstanding_work_ += work;
   return [this, &operation](Status status) {
     const Time now = runtime_.get_time();
     record_wait(operation, now);
     completed_work_ += operation.own_work;
+    outstanding_work_ -= operation.own_work;
     outstanding_write_time_ -= operation.write_time;
     durations_.record_duration(now - operation.started_at);
     Completion original = std::exchange(operation.completion, nullptr);

@@ -48,6 +48,7 @@ class MonitoredDisk final : public Disk {
     Duration own_work{};
     Duration write_time{};    // The part of own_work that transfers written bytes.
     Duration earlier_work{};  // completed_work_ at its start.
+    Duration queued_work{};   // outstanding_work_ at its start.
     Completion completion;    // Null once it has completed.
   };
 
@@ -60,6 +61,7 @@ class MonitoredDisk final : public Disk {
   std::deque<Operation> operations_;  // From the oldest one that is outstanding.
   Duration completed_work_{};         // The time that the slowest acceptable disk would have taken.
   Duration outstanding_write_time_{};
+  Duration outstanding_work_{};
   SlownessDetector slowness_;
   DurationHistogram durations_;
 };

@@ -21,12 +21,14 @@ class SerialDisk final : public Disk {
   }
   void write(std::uint64_t /*offset*/, std::vector<Buffer> /*buffers*/, Durability /*durability*/,
              Completion completion) override {
-    flush(std::move(completion));
+    if (!are_writes_hung) flush(std::move(completion));
   }
   void flush(Completion completion) override {
     completions_.push_back(std::move(completion));
     if (!timer_.is_pending()) serve_next();
   }
+
+  bool are_writes_hung = false;
 
  private:
   void serve_next() {
@@ -43,7 +45,7 @@ class SerialDisk final : public Disk {
   Timer timer_;
 };
 
-bool is_slow_under_load(Duration service_time, int queue_depth) {
+bool is_slow_under_load(Duration service_time, int queue_depth, bool has_hung_write = false) {
   sim::World world;
   sim::Process process(world, {Role::kServer, "a", "server"});
   SerialDisk disk(process, service_time);
@@ -52,6 +54,12 @@ bool is_slow_under_load(Duration service_time, int queue_depth) {
     monitored.read(0, Buffer::allocate_zeroed(4 * kKiB), start_read);
   };
   for (int index = 0; index < queue_depth; ++index) start_read({});
+  if (has_hung_write) {
+    disk.are_writes_hung = true;
+    monitored.write(0, {Buffer::allocate_zeroed(4 * kKiB)}, Disk::Durability::kDurable,
+                    [](const Status&) {});
+    return world.run_until([&] { return monitored.check_slowness(); }, 10s);
+  }
   world.run_for(10s);
   return monitored.check_slowness();
 }
@@ -119,6 +127,10 @@ TEST(MonitoredDiskTest, WritesThatShareAFlushExplainEachOthersWaits) {
 
 TEST(MonitoredDiskTest, LongQueueDoesNotMakeAFastDiskSlow) {
   EXPECT_FALSE(is_slow_under_load(1ms, 1000));
+}
+
+TEST(MonitoredDiskTest, ReadsDoNotExplainAHungWrite) {
+  EXPECT_TRUE(is_slow_under_load(1ms, 4, /*has_hung_write=*/true));
 }
 
 TEST(MonitoredDiskTest, SlowDiskIsSlowUnderAnyLoad) {
