@@ -13,3 +13,8 @@
 **Cost.** A ping costs two more system calls, and two for each interval that it waits. A paused peer is suspected up to one interval later, which is 100 ms on a server and 75 ms in a client. On a congested host, a cut between the client and its primary takes up to 5 s to fail over instead of 0.7 s. The controller's failover of a dead primary is unchanged. A TCP proxy hides the progress of sent bytes.
 
 **Tests.** `SlowPeerLinkTest`, `PeerLinkTest.PausedPeerFailsAlthoughItsHostAcknowledgesData`, `BlockClientTest.RequestsThatAdvanceOnASlowLinkKeepTheirConnection`, `NodeLinkTest` and `TcpNetworkTest.TransferCountsFollowTheBytesOfAFrame`.
+
+**What the fix made worse.** A tester limited only the path from a client to its primary to 1 Mbit/s. The client used to take that for
+silence and fail over within 1.1 s. It now stays, and three of eight writes of 1 MiB had no reply after 45 s. A takeover after some
+seconds without a reply would bring the failovers back on a full host link, where replies took up to 33 s, so the fix stays: the old bug
+needed no fault. Comparing the paths to both members is left to try. `test_client_leaves_a_primary_whose_path_is_very_slow` is the expected failure.
