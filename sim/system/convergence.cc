@@ -1,5 +1,12 @@
 #include "sim/system/convergence.h"
 
+#include <map>
+#include <set>
+
+#include "common/check.h"
+#include "sim/sim_disk.h"
+#include "storage/engine/recovery.h"
+
 namespace bulkhead::sim {
 namespace {
 
@@ -20,16 +27,67 @@ std::optional<Violation> check_member(const Zone& zone, const pb::VolumeRecord& 
                   replica != nullptr ? "not paired" : "missing", server.get_name())};
 }
 
-std::optional<Violation> check_space(const Zone& zone, const ServerHost& server) {
+// The sizes of `reserved_ids`, and each row beyond those that their images or origins see. The
+// product instead subtracts what the other replicas would release.
+std::uint64_t compute_reachable_bytes(const storage::Catalog& catalog,
+                                      const std::set<PairId>& reserved_ids) {
+  std::uint64_t byte_count = 0;
+  std::map<const storage::Lineage*, storage::ImageSet> reachable_images;
+  for (const auto& [id, replica] : catalog.get_replicas()) {
+    if (!reserved_ids.contains(id)) continue;
+    byte_count += round_up(replica.stored.size, kChunkSize);
+    for (const auto& [slot, image] : replica.lineage->get_images()) {
+      if (!image.is_deleted) reachable_images[replica.lineage].set(slot);
+    }
+    for (storage::ImageView origin = replica.lineage->get_origin(); origin.lineage != nullptr;
+         origin = origin.lineage->get_origin()) {
+      reachable_images[origin.lineage].set(origin.slot);
+    }
+  }
+  for (const auto& [lineage, images] : reachable_images) {
+    std::set<std::uint32_t> head_chunks;  // The replica's size covers one row of each.
+    for (const auto& [key, row_index] : lineage->get_rows()) {
+      const storage::ImageSet viewers = lineage->get_layer(key.layer_number).viewers & images;
+      if (viewers.any()) byte_count += kChunkSize;
+      if (viewers[storage::kHeadSlot]) head_chunks.insert(key.chunk_index);
+    }
+    byte_count -= head_chunks.size() * kChunkSize;
+  }
+  return byte_count;
+}
+
+// A Store does not tell which rows its replicas share, so this recovers a copy of the disk, in a
+// separate world.
+Result<std::uint64_t> read_reserved_bytes(ServerHost& server,
+                                          const std::set<PairId>& reserved_ids) {
+  World world;
+  Process process(world, {Role::kServer, server.get_options().zone, "audit"});
+  Medium medium = server.get_medium();
+  medium.set_observer(nullptr);
+  medium.get_options() = {};
+  SimDisk disk(process, medium);
+  const StoreOptions options{.is_read_only = true};
+  Result<std::unique_ptr<storage::StoreState>> state;
+  bool is_complete = false;
+  storage::recover_state(process, disk, options,
+                         [&](Result<std::unique_ptr<storage::StoreState>> result) {
+                           state = std::move(result);
+                           is_complete = true;
+                         });
+  BULKHEAD_CHECK(world.run_until([&] { return is_complete; }));
+  if (!state.ok()) return state.status();
+  return compute_reachable_bytes((*state)->catalog, reserved_ids);
+}
+
+std::optional<Violation> check_space(const Zone& zone, ServerHost& server) {
   Node* node = server.get_node();
   if (node == nullptr) return std::nullopt;
   const Store& store = *server.get_store();
   std::uint64_t expected_bytes = 0;
   // What no replica accounts for. Only the origins of clones may be left.
   std::uint64_t origin_bytes = store.get_pinned_bytes();
-  std::uint64_t evictable_data_bytes = 0;
-  bool has_clone = false;  // That cannot be evicted.
-  bool has_evictable_clone = false;
+  bool has_clone = false;
+  std::set<PairId> reserved_ids;
   for (const PairId id : store.list_replicas()) {
     const Replica* replica = node->get_replicas().find_replica(id);
     if (!zone.get_volumes().contains(get_volume_id(id))) {
@@ -37,6 +95,7 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
                        fmt::format("{} holds the unused origin {:016x}", server.get_name(), id)};
     }
     origin_bytes -= store.get_pinned_bytes(id);
+    has_clone |= node->get_replicas().get_snapshots().get_origin_cut_id(id) != 0;
     const pb::VolumeRecord& record = zone.get_volumes().at(get_volume_id(id)).back();
     const bool is_cached = replica != nullptr && replica->is_cached();
     const bool is_needed = is_cached || record.primary_node_id() == store.get_node_id() ||
@@ -48,27 +107,25 @@ std::optional<Violation> check_space(const Zone& zone, const ServerHost& server)
       return Violation{"leaked_space",
                        fmt::format("{} holds volume {}", server.get_name(), record.volume_id())};
     }
-    const bool is_clone = node->get_replicas().get_snapshots().get_origin_cut_id(id) != 0;
-    if (is_cached || (replica != nullptr && replica->is_evictable_standby())) {
-      evictable_data_bytes += store.get_stored_bytes(id) + store.get_pinned_bytes(id);
-      has_evictable_clone |= is_clone;
-    } else {
-      expected_bytes +=
-          round_up(store.find_replica(id)->size, kChunkSize) + store.get_pinned_bytes(id);
-      has_clone |= is_clone;
-    }
+    if (is_cached || (replica != nullptr && replica->is_evictable_standby())) continue;
+    reserved_ids.insert(id);
+    expected_bytes +=
+        round_up(store.find_replica(id)->size, kChunkSize) + store.get_pinned_bytes(id);
   }
-  // An origin is reserved, also in an evictable replica, while a clone that cannot be evicted has
-  // it.
-  const std::uint64_t min_bytes =
-      expected_bytes + (has_clone && !has_evictable_clone ? origin_bytes : 0);
-  const std::uint64_t max_bytes =
-      expected_bytes + (has_clone ? origin_bytes + evictable_data_bytes : 0);
+  if (has_clone) expected_bytes += origin_bytes;
+  // Reserved and evictable replicas may then share rows.
+  if (has_clone && reserved_ids.size() < store.list_replicas().size()) {
+    const Result<std::uint64_t> byte_count = read_reserved_bytes(server, reserved_ids);
+    if (!byte_count.ok()) {
+      return Violation{"unrecoverable_disk",
+                       fmt::format("{}: {}", server.get_name(), get_message(byte_count.status()))};
+    }
+    expected_bytes = *byte_count;
+  }
   const std::uint64_t reserved_bytes = node->get_replicas().compute_reserved_bytes();
-  if (reserved_bytes >= min_bytes && reserved_bytes <= max_bytes) return std::nullopt;
-  return Violation{"leaked_space",
-                   fmt::format("{} has {} reserved bytes; expected {} to {}", server.get_name(),
-                               reserved_bytes, min_bytes, max_bytes)};
+  if (reserved_bytes == expected_bytes) return std::nullopt;
+  return Violation{"leaked_space", fmt::format("{} has {} reserved bytes; expected {}",
+                                               server.get_name(), reserved_bytes, expected_bytes)};
 }
 
 }  // namespace
