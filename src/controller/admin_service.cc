@@ -64,7 +64,7 @@ AdminService::AdminService(Runtime& runtime, Network& network, LeaderOptions pla
       configs_(configs),
       purger_(runtime, network, placement, zone, configs),
       space_(runtime, network, std::move(placement), zone, purger_),
-      operations_(runtime, zone, nodes, configs, hints_),
+      operations_(runtime, zone, nodes, configs, hints_, purger_),
       segments_(runtime, zone, configs, operations_) {}
 
 void AdminService::handle_call(const AdminCallPointer& call) {

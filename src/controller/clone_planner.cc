@@ -52,24 +52,22 @@ void ClonePlanner::request_plan(const AdminCallPointer& call, std::vector<CloneS
   };
   strategy.select_space = [this, record, find_source](PurgeSelector& selector,
                                                       const Growth& growth) {
+    const int replica_count = count_reserved_replicas(*record);
     if (const CloneSource* source = find_source(growth))
-      return select_space(selector, *source, growth);
-    return selector.add_replicas(count_reserved_replicas(*record),
-                                 get_allocated_size(growth.size_bytes));
+      return select_space(selector, *source, growth, replica_count);
+    return selector.add_replicas(replica_count, get_allocated_size(growth.size_bytes));
   };
   space_.request_plan(clone, strategy, timeout, std::move(on_done));
 }
 
 bool ClonePlanner::select_space(PurgeSelector& selector, const CloneSource& source,
-                                const Growth& growth) const {
+                                const Growth& growth, int replica_count) const {
   const auto origin = origins_.find(source.origin.cut_id());
   if (origin == origins_.end()) return false;
   std::set<NodeId> holder_ids;
   for (const Holder& holder : list_holders(origin->second)) holder_ids.insert(holder.node_id);
-  const std::uint64_t size_bytes = get_allocated_size(growth.size_bytes);
-  if (PurgeSelector(selector).add_pair_among(holder_ids, size_bytes))
-    return selector.add_pair_among(holder_ids, size_bytes);
-  return selector.add_replicas(2, size_bytes + estimate_staged_bytes(origin->second));
+  return selector.add_clone(replica_count, get_allocated_size(growth.size_bytes), holder_ids,
+                            estimate_staged_bytes(origin->second));
 }
 
 void ClonePlanner::add_waiter(const CloneSource& source, Waiter waiter) {

@@ -65,7 +65,8 @@ class ClonePlanner {
 
   void add_waiter(const CloneSource& source, Waiter waiter);
   // Purges on the holders if that can be enough, because it saves a fetch.
-  bool select_space(PurgeSelector& selector, const CloneSource& source, const Growth& growth) const;
+  bool select_space(PurgeSelector& selector, const CloneSource& source, const Growth& growth,
+                    int replica_count) const;
   void advance_origin(Origin& origin);
   void refuse_expired_waiters(Origin& origin);
   void update_staged_nodes(Origin& origin);

@@ -17,6 +17,8 @@ using Operation = pb::VolumeOperation;
 
 constexpr Duration kOperationScanInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMaxScannedOperationCount = 500;
+// Longer than the interval at which a member retries an allocation.
+constexpr Duration kGrowthRetryTime = std::chrono::milliseconds(1500);
 
 std::array<NodeId, 2> list_member_ids(const pb::VolumeRecord& record) {
   return {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())};
@@ -32,12 +34,14 @@ int get_required_member_count(OperationReconciler::Kind kind) {
 }  // namespace
 
 OperationReconciler::OperationReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes,
-                                         ConfigManager& configs, HintManager& hints)
+                                         ConfigManager& configs, HintManager& hints,
+                                         const VolumePurger& purger)
     : runtime_(runtime),
       zone_(zone),
       nodes_(nodes),
       configs_(configs),
       hints_(hints),
+      purger_(purger),
       scan_timer_(runtime) {
   scan_timer_.start(kOperationScanInterval, [this] { scan_operations(); });
 }
@@ -58,6 +62,7 @@ void OperationReconciler::wait_for_operation(VolumeId id, Kind kind, Duration ti
 void OperationReconciler::scan_operations() {
   scan_timer_.start(kOperationScanInterval, [this] { scan_operations(); });
   const auto& ids = zone_.volumes.get_operation_ids();
+  std::erase_if(resize_refusals_, [&](const auto& entry) { return !ids.contains(entry.first); });
   for (std::size_t count = std::min(ids.size(), kMaxScannedOperationCount);
        count > 0 && !ids.empty(); --count) {
     const auto next = ids.upper_bound(last_scanned_id_);
@@ -157,6 +162,15 @@ bool OperationReconciler::is_promotion_confirmed(const Confirmation& confirmatio
           std::ranges::any_of(former_ids, [this](NodeId id) { return zone_.has_stopped(id); }));
 }
 
+// A disk's other shards may not have deleted the replicas that were purged for this resize, and the
+// member then retries its allocation only after a delay. Later purges do not extend the wait.
+bool OperationReconciler::is_refusal_final(VolumeId id, const Operation& resize) {
+  ResizeRefusal& refusal = resize_refusals_[id];
+  if (refusal.operation_number != resize.number())
+    refusal = {resize.number(), purger_.get_settling_time() + kGrowthRetryTime};
+  return runtime_.get_time() >= refusal.final_at;
+}
+
 void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {
   const VolumeId id(confirmation.record.volume_id());
   if (!zone_.volumes.get_operation_ids().contains(id)) {
@@ -184,6 +198,7 @@ void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {
     if (kind != Operation::kResize || current.epoch() != confirmation.record.epoch()) continue;
     if (confirmation.is_awaiting_space) continue;
     if (!confirmation.undersized_server_name.empty()) {
+      if (!is_refusal_final(id, operation)) continue;
       resize_outcome = make_error(
           StatusCode::kResourceExhausted,
           "server {} has no space to grow volume {} to {}, so it keeps {}: choose a smaller size "

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "controller/hint_manager.h"
+#include "controller/volume_purger.h"
 
 namespace bulkhead {
 
@@ -18,7 +19,7 @@ class OperationReconciler {
   using Completion = absl::AnyInvocable<void(Status)>;
 
   OperationReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes, ConfigManager& configs,
-                      HintManager& hints);
+                      HintManager& hints, const VolumePurger& purger);
 
   // Calls back, possibly at once, when the volume's record has no operation of `kind`. The status
   // is an error if the operation was rolled back. Its reason is OPERATION_PENDING if `timeout` has
@@ -42,6 +43,10 @@ class OperationReconciler {
     bool is_awaiting_space = false;  // A later confirmation decides on a resize.
     std::string undersized_server_name;
   };
+  struct ResizeRefusal {
+    std::optional<std::uint64_t> operation_number;
+    Time final_at;
+  };
   struct Waiter {
     explicit Waiter(Runtime& runtime) : timer(runtime) {}
     Kind kind = Kind::KIND_NOT_SET;
@@ -54,6 +59,7 @@ class OperationReconciler {
   void store_fence_hint(const std::shared_ptr<Confirmation>& confirmation);
   [[nodiscard]] bool is_fence_durable(const Confirmation& confirmation) const;
   [[nodiscard]] bool is_promotion_confirmed(const Confirmation& confirmation) const;
+  bool is_refusal_final(VolumeId id, const pb::VolumeOperation& resize);
   void commit_outcomes(const Confirmation& confirmation);
   // Completes the waiters whose operation has ended or is blocked.
   void notify_waiters(VolumeId id, const Status& resize_outcome = {});
@@ -64,9 +70,11 @@ class OperationReconciler {
   NodeService& nodes_;
   ConfigManager& configs_;
   HintManager& hints_;
+  const VolumePurger& purger_;
   // The volumes for which a confirmation or its commit is under way.
   absl::flat_hash_set<VolumeId> active_ids_;
   std::map<VolumeId, std::list<Waiter>> waiters_;
+  std::map<VolumeId, ResizeRefusal> resize_refusals_;
   VolumeId last_scanned_id_;
   Timer scan_timer_;
   CallbackScope scope_;

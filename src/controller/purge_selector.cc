@@ -138,11 +138,21 @@ void PurgeSelector::add_deleted_copy(VolumeId volume_id, std::uint64_t size_byte
     add_to_selection(*zone_->volumes.find(volume_id));
 }
 
-bool PurgeSelector::add_pair_among(const std::set<NodeId>& node_ids, std::uint64_t size_bytes) {
-  std::set<std::string_view> used_racks;
-  const auto is_allowed = [&](NodeId id) { return node_ids.contains(id); };
-  if (!add_replica(size_bytes, used_racks, is_allowed)) return false;
-  return add_replica(size_bytes, used_racks, is_allowed);
+bool PurgeSelector::add_clone(int replica_count, std::uint64_t size_bytes,
+                              const std::set<NodeId>& holder_ids, std::uint64_t origin_bytes) {
+  const auto try_selection = [&](std::uint64_t member_bytes,
+                                 absl::FunctionRef<bool(NodeId)> is_allowed) {
+    PurgeSelector trial = *this;
+    std::set<std::string_view> used_racks;
+    for (int index = 0; index < 2; ++index) {
+      if (!trial.add_replica(member_bytes, used_racks, is_allowed)) return false;
+    }
+    if (!trial.add_replicas(replica_count - 2, size_bytes, used_racks)) return false;
+    *this = std::move(trial);
+    return true;
+  };
+  return try_selection(size_bytes, [&](NodeId id) { return holder_ids.contains(id); }) ||
+         try_selection(size_bytes + origin_bytes, [](NodeId) { return true; });
 }
 
 // Placement moves the mirror first.

@@ -41,8 +41,10 @@ class PurgeSelector {
   // copy, and none has the room beside kWriterReserve.
   void add_deleted_copy(VolumeId volume_id, std::uint64_t size_bytes,
                         const std::set<std::string_view>& source_racks);
-  // Two replicas in different racks, on two of `node_ids`.
-  bool add_pair_among(const std::set<NodeId>& node_ids, std::uint64_t size_bytes);
+  // Each in another rack. The two members are on `holder_ids` if they fit there, and otherwise need
+  // `origin_bytes` besides. A third replica is a standby, which needs no origin.
+  bool add_clone(int replica_count, std::uint64_t size_bytes, const std::set<NodeId>& holder_ids,
+                 std::uint64_t origin_bytes);
   // To `size_bytes`. A member whose node cannot have the room moves to another.
   bool grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t added_bytes,
                  std::uint64_t size_bytes);

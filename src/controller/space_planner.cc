@@ -190,10 +190,14 @@ void SpacePlanner::select_purges() {
 bool SpacePlanner::select_space(PurgeSelector& selector, const Request& request) const {
   PurgeSelector trial = selector;
   trial.set_volume(request.volume);
+  std::uint64_t demand_bytes = purger_.get_recovery_demand();
   for (const Growth& growth : list_growth(request.volume)) {
     if (!request.strategy.select_space(trial, growth)) return false;
+    // Placement requires room for the growth of a reserved standby, but on no particular disk.
+    if (growth.previous_size_bytes > 0 && count_reserved_replicas(request.volume) > 2)
+      demand_bytes += growth.size_bytes - growth.previous_size_bytes;
   }
-  if (!trial.keep_reserve(kRecoveryReserve, purger_.get_recovery_demand())) return false;
+  if (!trial.keep_reserve(kRecoveryReserve, demand_bytes)) return false;
   selector = std::move(trial);
   return true;
 }

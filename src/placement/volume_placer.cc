@@ -22,6 +22,10 @@ PairRules get_rules(const Node& member, const pb::ReserveGrowth& request) {
   return replica != nullptr ? replica->rules : PairRules();
 }
 
+SpaceAccount::Growth make_growth(const pb::ReserveGrowth& request) {
+  return {PairId(request.volume_id()), request.added_bytes(), request.size_bytes()};
+}
+
 }  // namespace
 
 Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& request, Time now) {
@@ -176,19 +180,14 @@ Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth&
   BULKHEAD_RETURN_IF_ERROR(check_size(request.added_bytes()));
   const std::array nodes{zone_.find_node(NodeId(request.primary_node_id())),
                          zone_.find_node(NodeId(request.mirror_node_id()))};
-  const SpaceAccount::Growth growth{PairId(request.volume_id()), request.added_bytes(),
-                                    request.size_bytes()};
-  std::uint64_t unreserved_bytes = 0;
+  const SpaceAccount::Growth growth = make_growth(request);
   for (const Node* node : nodes) {
     if (node == nullptr || !node->is_reporting) {
       return make_error(StatusCode::kUnavailable,
                         "a server of the volume is down; retry when the volume is healthy");
     }
-    unreserved_bytes = std::max(unreserved_bytes, node->space.get_unreserved_bytes(growth));
   }
-  if (unreserved_bytes > 0) {
-    BULKHEAD_RETURN_IF_ERROR(check_reserve(unreserved_bytes, get_rules(*nodes[0], request)));
-  }
+  BULKHEAD_RETURN_IF_ERROR(check_growth_reserve(request, *nodes[0], *nodes[1]));
   for (const Node* node : nodes) {
     if (node->space.get_free_bytes() >= node->space.get_unreserved_bytes(growth)) continue;
     return make_error(StatusCode::kResourceExhausted,
@@ -205,13 +204,14 @@ const Node* VolumePlacer::find_member_to_move(const pb::ReserveGrowth& request) 
   std::array<const Node*, 2> members{zone_.find_node(NodeId(request.primary_node_id())),
                                      zone_.find_node(NodeId(request.mirror_node_id()))};
   const PairRules rules = get_rules(*members[0], request);
-  if (request.size_bytes() == 0 || !check_reserve(request.added_bytes(), rules).ok())
+  if (request.size_bytes() == 0 || !check_growth_reserve(request, *members[0], *members[1]).ok())
     return nullptr;
   const Affinity affinity(zone_, queue_, policy_, PairId(request.volume_id()), rules);
   const std::array original_members = members;
   const Node* first_moved = nullptr;
   for (const std::size_t role : {1, 0}) {
-    if (members[role]->space.get_free_bytes() >= request.added_bytes()) continue;
+    const SpaceAccount& space = members[role]->space;
+    if (space.get_free_bytes() >= space.get_unreserved_bytes(make_growth(request))) continue;
     const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
     const auto target = std::ranges::find_if(free_index, [&](const auto& entry) {
       const Node& node = zone_.get_node(entry.second);
@@ -230,9 +230,21 @@ std::uint64_t VolumePlacer::get_recovery_bytes() const {
          queue_.get_demand().space_bytes;
 }
 
-Status VolumePlacer::check_reserve(std::uint64_t size_bytes, const PairRules& rules) const {
+// A member that has moved for this growth has reserved its part already.
+Status VolumePlacer::check_growth_reserve(const pb::ReserveGrowth& request, const Node& primary,
+                                          const Node& mirror) const {
+  const SpaceAccount::Growth growth = make_growth(request);
+  const auto [min_bytes, max_bytes] = std::minmax(
+      {primary.space.get_unreserved_bytes(growth), mirror.space.get_unreserved_bytes(growth)});
+  if (max_bytes == 0) return {};
+  return check_reserve(max_bytes, get_rules(primary, request), max_bytes - min_bytes);
+}
+
+Status VolumePlacer::check_reserve(std::uint64_t size_bytes, const PairRules& rules,
+                                   std::uint64_t reserved_bytes) const {
   const std::uint64_t replica_count = rules.has_reserved_standby() ? 3 : 2;
-  if (replica_count * size_bytes + get_recovery_bytes() <= zone_.get_free_bytes()) return {};
+  if (replica_count * size_bytes + get_recovery_bytes() <= zone_.get_free_bytes() + reserved_bytes)
+    return {};
   return make_error(StatusCode::kResourceExhausted,
                     "the zone has no room for {} replicas of {}: {} is free, and recovery reserves "
                     "{}; delete volumes or add servers",

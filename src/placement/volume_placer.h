@@ -35,7 +35,11 @@ class VolumePlacer {
   [[nodiscard]] std::uint64_t compute_largest_size() const;
 
  private:
-  [[nodiscard]] Status check_reserve(std::uint64_t size_bytes, const PairRules& rules) const;
+  // `reserved_bytes` of the replicas' sizes are not in the zone's free bytes any more.
+  [[nodiscard]] Status check_reserve(std::uint64_t size_bytes, const PairRules& rules,
+                                     std::uint64_t reserved_bytes = 0) const;
+  [[nodiscard]] Status check_growth_reserve(const pb::ReserveGrowth& request, const Node& primary,
+                                            const Node& mirror) const;
   [[nodiscard]] std::uint64_t get_recovery_bytes() const;
   Result<Pair> select_pair(std::uint64_t size_bytes, Affinity& affinity);
   Result<Pair> select_allowed_pair(const pb::PlaceVolume& request, Affinity& affinity);

@@ -174,6 +174,8 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   }
   save_record(replica);
   resize_replica(replica, replica.is_member() ? Eviction::kAllCandidates : Eviction::kCaches);
+  // Nothing tells this shard when another one frees the space, so it has to poll.
+  if (undersized_ids_.contains(replica.get_id())) schedule_allocations();
 
   if (is_new_epoch || !replica.is_intact() || was_undersized || replica.is_undersized()) {
     unpair_replica(replica);

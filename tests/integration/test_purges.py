@@ -10,9 +10,11 @@ from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until
 from harness.api import Api
 from harness.nbd_client import poll_command
 from harness.placement import disable_optional_copies, limit_placement
+from harness.retrying_api import RetryingApi
 from harness.zone_load import list_servers
 
 SERVERS = [f"a-server-{number}" for number in range(1, 5)]
+VOLUMES = "/v1/zones/a/volumes"
 # Servers send their space to the controller twice a second, and nothing shows its arrival.
 REPORT_SECONDS = 2
 
@@ -145,3 +147,70 @@ def test_drain_purges_only_the_deleted_volumes_that_cannot_move(start_cluster):
     wait_until(lambda: list_servers(cluster)[SERVERS[0]]["provisioned_bytes"] == 0,
                "the drain has finished", 25)
     assert len(list_deleted_names(cluster)) in (2, 3)  # A fourth would fill both servers.
+
+
+def create_with_standby(cluster, name, size, standby):
+    return cluster.cli.run("volume", "create", name, "--zone", "a", "--size", size,
+                           "--standby", standby)
+
+
+def create_deleted_volumes(cluster, count, size):
+    names = {f"deleted-{index}" for index in range(count)}
+    for name in names:
+        create_with_standby(cluster, name, size, "off")
+    for name in names:
+        cluster.cli.run("volume", "delete", name)
+    time.sleep(REPORT_SECONDS)
+    return names
+
+
+def test_clone_whose_reserved_standby_cannot_fit_purges_nothing(start_cluster):
+    cluster = start_cluster(servers_per_zone=3, server_capacity="512MiB")
+    api = RetryingApi.load(cluster.config_path)
+    with limit_placement(cluster, SERVERS[:2]):
+        source = create_with_standby(cluster, "source", 16 * MIB, "off")
+        cluster.cli.run("snapshot", "create", "source@one")
+        names = create_deleted_volumes(cluster, 8, 50 * MIB)
+    time.sleep(REPORT_SECONDS)  # The controller learns that the third server is in service.
+    clone = {"name": "clone", "standby": "reserved",
+             "source": {"volume_id": source["id"], "snapshot": "one"}}
+    # Two replicas of this size leave the recovery reserve free, but three do not.
+    assert api.send("POST", VOLUMES, {**clone, "size_bytes": 480 * MIB}).status == 507
+    assert list_deleted_names(cluster) == names
+    api.call("POST", VOLUMES, {**clone, "size_bytes": 400 * MIB})
+
+
+def test_resize_whose_reserved_standby_cannot_fit_purges_nothing(start_cluster):
+    cluster = start_cluster(servers_per_zone=3, server_capacity="512MiB")
+    api = RetryingApi.load(cluster.config_path)
+    create_with_standby(cluster, "db", 16 * MIB, "reserved")
+    names = create_deleted_volumes(cluster, 8, 50 * MIB)
+    assert api.send("PATCH", f"{VOLUMES}/db", {"size_bytes": 508 * MIB}).status == 507
+    assert list_deleted_names(cluster) == names
+    api.call("PATCH", f"{VOLUMES}/db", {"size_bytes": 400 * MIB})
+
+
+def test_resize_waits_for_the_purges_of_other_shards(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="512MiB", shards=2)
+    api = RetryingApi.load(cluster.config_path)
+    for _ in range(4):  # The purges race with the resize.
+        cluster.create_volume("db", 16 * MIB)
+        create_deleted_volumes(cluster, 8, 50 * MIB)
+        api.call("PATCH", f"{VOLUMES}/db", {"size_bytes": 375 * MIB})
+        api.call("DELETE", f"{VOLUMES}/db?purge=true")
+        for volume in api.call("GET", "/v1/zones/a/deleted-volumes")["volumes"]:
+            api.call("DELETE", f"/v1/volumes/{volume['id']}?purge=true")
+
+
+def test_resize_that_moves_both_members_succeeds_after_its_purges(start_cluster):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="512MiB")
+    disable_optional_copies(cluster)
+    with limit_placement(cluster, SERVERS[:2]):
+        cluster.create_volume("db", 40 * MIB)
+        cluster.create_volume("neighbor", 400 * MIB)
+    with limit_placement(cluster, SERVERS[2:]):
+        create_deleted_volumes(cluster, 4, 100 * MIB)
+    time.sleep(REPORT_SECONDS)
+    RetryingApi.load(cluster.config_path).call("PATCH", f"{VOLUMES}/db", {"size_bytes": 300 * MIB})
+    volume = cluster.get_volume("db")
+    assert {volume["primary"], volume["mirror"]} == set(SERVERS[2:])
