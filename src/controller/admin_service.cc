@@ -416,6 +416,7 @@ void AdminService::refuse_growth(const AdminCallPointer& call, const Status& err
   auto planned = plan_change(**current, limits_request, "");
   if (!planned.ok()) return reply_after_confirmation(call, planned.status());
   if (!planned->has_value()) return reply_after_confirmation(call, error);
+  write_limiter_.charge_request(request, **planned, zone_.feature_level, runtime_.get_time());
   commit_volume(**std::move(planned), Priority::kRequest,
                 [call, error] { call->send_reply(error); });
 }

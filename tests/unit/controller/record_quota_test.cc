@@ -63,5 +63,17 @@ TEST_F(RecordQuotaTest, TenantThatWritesTooMuchToEtcdIsRefusedAloneAndMayStillRe
   EXPECT_TRUE(create_segments("next", 2).ok());
 }
 
+TEST_F(RecordQuotaTest, LimitsOfARefusedResizeCountAsWritesToEtcd) {
+  ASSERT_TRUE(create_segments("large", 1000).ok());
+  placement_status_ = absl::ResourceExhaustedError("no space");
+  const std::string change =
+      fmt::format("volume {{name: 'large'}} update_volume {{size_bytes: {} limits {{iops: 7}}}}",
+                  get_volume("large").config().size_bytes() / 1000 * 1024);
+  Status status = call_with_quota(change);
+  for (int index = 0; index < 800 && absl::IsResourceExhausted(status); ++index)
+    status = call_with_quota(change);
+  EXPECT_THAT(get_message(status), HasSubstr("changes of this zone's records"));
+}
+
 }  // namespace
 }  // namespace bulkhead
