@@ -329,11 +329,11 @@ void Session::sort_oversized_writes(const Replica& replica) {
 }
 
 // Whether a write that has no sequence number yet, and whose caller may have gone, can change
-// `range`.
-bool Session::may_sequence_write_to(ByteRange range) const {
-  const auto is_overlapping = [range](const Request& request) {
-    return request.is_write() && request.range.offset < range.get_end() &&
-           range.offset < request.range.get_end();
+// `range`. A write that arrived after `read_arrived_at` is concurrent with the read.
+bool Session::may_sequence_write_to(ByteRange range, Time read_arrived_at) const {
+  const auto is_overlapping = [&](const Request& request) {
+    return request.is_write() && request.arrived_at <= read_arrived_at &&
+           request.range.offset < range.get_end() && range.offset < request.range.get_end();
   };
   return has_abandoned_writes_ ||
          std::ranges::any_of(
@@ -345,7 +345,8 @@ bool Session::may_sequence_write_to(ByteRange range) const {
 // A client without a writer_id shares its predecessor's, so a base read needs its own rule.
 bool Session::can_start_read(const Replica& replica, const Request& request) const {
   const Session* holder = find_holder_ ? find_holder_() : nullptr;
-  if (holder != nullptr && holder->may_sequence_write_to(request.range)) return false;
+  if (holder != nullptr && holder->may_sequence_write_to(request.range, request.arrived_at))
+    return false;
   return replica.contains(request.range) &&
          (!replica.may_lack_writes_of_others(writer_id_) || is_bug_injected("read_unsettled")) &&
          (!request.is_base_read || (replica.has_every_write() && claim_.is_accepted()));

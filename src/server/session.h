@@ -118,7 +118,7 @@ class Session {
   void resume_pinning_writes(Replica& replica);
   void suspend_pinning_writes();
   void remove_outstanding(const Request& request, Time now);
-  [[nodiscard]] bool may_sequence_write_to(ByteRange range) const;
+  [[nodiscard]] bool may_sequence_write_to(ByteRange range, Time read_arrived_at) const;
   [[nodiscard]] bool can_start_read(const Replica& replica, const Request& request) const;
   void start_read(Replica& replica, Request request);
   void handle_content(Request request, ReadResult content);

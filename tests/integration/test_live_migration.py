@@ -237,6 +237,25 @@ def test_destination_reads_after_the_writes_of_a_client_that_has_exited(start_cl
     assert buffer.to_bytearray() == read_range(migration.source, 4096, offset)
 
 
+def test_later_writes_of_a_throttled_source_do_not_delay_the_destination(start_cluster):
+    cluster = start_cluster(agents=2)
+    migration = Migration(cluster)
+    source, destination = migration.source, migration.attach_destination()
+    cluster.cli.run("volume", "set-limits", "data", "--iops", "100")
+    read_cookie, write_cookies = None, []
+    for index in range(2000):
+        write_cookies.append(start_write(source, b"w" * 4096, index % 128 * 8192))
+        if len(write_cookies) == 64:
+            assert poll_command(source, write_cookies.pop(0), 60)
+        if index == 250:  # The burst has been used up.
+            read_cookie = destination.aio_pread(nbd.Buffer(MIB), 0)
+        if read_cookie:
+            destination.poll(0)
+            if destination.aio_command_completed(read_cookie):
+                return
+    pytest.fail("the read waits for writes that were sent after it")
+
+
 @pytest.mark.parametrize("is_handed_over", [False, True])
 def test_destination_reads_after_the_primary_of_an_idle_source_falls_silent(
         start_cluster, is_handed_over):
