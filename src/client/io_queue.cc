@@ -55,6 +55,10 @@ void IoQueue::push_block_status(ByteRange range, Completion completion) {
   push_query(pb::IoRequest::BLOCK_STATUS, range, std::move(completion));
 }
 
+void IoQueue::push_probe(Completion completion) {
+  push_query(pb::IoRequest::BLOCK_STATUS, {0, kBlockSize}, std::move(completion))->is_probe = true;
+}
+
 void IoQueue::push_snapshot_marker(Completion completion) {
   push_query(pb::IoRequest::SNAPSHOT_MARKER, {}, std::move(completion));
 }
@@ -238,7 +242,11 @@ std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id, bo
     }
     const bool was_sent = std::exchange(operation->is_content_sent, true);
     if (!was_sent && operation->window_index == kWrites) ++sent_write_count_;
-    return Request{operation->kind, operation->range, operation->data, operation->is_claim};
+    return Request{.kind = operation->kind,
+                   .range = operation->range,
+                   .payload = operation->data,
+                   .is_base_read = operation->is_claim,
+                   .is_probe = operation->is_probe};
   }
   return std::nullopt;
 }

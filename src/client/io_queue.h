@@ -34,11 +34,14 @@ class IoQueue {
     bool is_base_read = false;
     std::uint64_t snapshot_id = 0;
     std::uint64_t snapshot_client_id = 0;
+    bool is_probe = false;
   };
 
   // Ranges are whole blocks, and at most kMaxIoSize for reads and writes.
   void push_read(ByteRange range, Completion completion);
   void push_block_status(ByteRange range, Completion completion);
+  // A block status that the client needs for itself.
+  void push_probe(Completion completion);
   void push_write_zeros(ByteRange range, Completion completion);
   // It changes no block, so it is ordered and counted like a read.
   void push_snapshot_marker(Completion completion);
@@ -112,6 +115,7 @@ class IoQueue {
     Buffer data;
     std::vector<Patch> patches;
     bool is_claim = false;
+    bool is_probe = false;
     bool has_base_data = false;  // `data` was read in the current session.
     // Once the content has been sent it must not change, because it may have been applied.
     bool is_content_sent = false;

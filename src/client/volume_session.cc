@@ -91,9 +91,8 @@ void VolumeSession::report_settled(Callback on_done) {
 }
 
 void VolumeSession::push_probe(AttachedVolume::WriteCallback on_done) {
-  queue_.push_block_status(
-      {0, kBlockSize}, [on_done = std::move(on_done)](const Status& status, const pb::IoReply&,
-                                                      const Buffer&) mutable { on_done(status); });
+  queue_.push_probe([on_done = std::move(on_done)](const Status& status, const pb::IoReply&,
+                                                   const Buffer&) mutable { on_done(status); });
 }
 
 std::shared_ptr<VolumeLocator::Query> VolumeSession::fetch_latest_config(
@@ -331,7 +330,9 @@ void VolumeSession::prepare_segment_request(IoQueue::Request& request) {
   const bool is_claim = request.kind == pb::IoRequest::BLOCK_STATUS && request.is_base_read;
   if (request.kind != pb::IoRequest::SNAPSHOT_MARKER && !is_claim) {
     const bool is_read = request.kind == pb::IoRequest::READ;
-    group_->charge_request(is_read ? request.range.length : request.payload.size());
+    // The client's own probes of all segments would take the guest's turns.
+    if (!request.is_probe)
+      group_->charge_request(is_read ? request.range.length : request.payload.size());
   } else if (!can_write()) {
     // A live migration has taken the write access, so a request without effect replaces it.
     request = {.kind = pb::IoRequest::BLOCK_STATUS, .range = {0, kBlockSize}};

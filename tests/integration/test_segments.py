@@ -9,7 +9,8 @@ import nbd
 import pytest
 
 from harness import (
-    KIB, MIB, Cluster, FioJob, connect_nbd, generate_data, read_range, wait_until, write_range)
+    KIB, MIB, Cluster, FioJob, connect_nbd, generate_data, poll_command, read_range, wait_until,
+    write_range)
 from harness.api import Api
 
 
@@ -152,3 +153,17 @@ def test_exported_segments_concatenate_to_the_volume(cluster: Cluster, tmp_path:
         cluster.cli.run(*command, "--segment", index)
         image += path.read_bytes()
     assert image == data
+
+
+def test_idle_probes_take_nothing_from_the_iops_limit(start_cluster):
+    cluster = start_cluster(servers_per_zone=2)
+    cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", "256MiB",
+                    "--segment-size", "1MiB", "--iops", "200")
+    handle = connect_nbd(cluster.attach_volume("db"))
+    cluster.cli.run("volume", "set-limits", "db", "--iops", "5")
+    cluster.run_dev("restart", "agent-1")
+    # The agent probes every segment within 10 s. At 5 IOPS, that would take 50 s.
+    deadline = time.monotonic() + 13
+    while time.monotonic() < deadline:
+        assert poll_command(handle, handle.aio_pread(nbd.Buffer(4096), 0), 15)
+        time.sleep(0.5)
