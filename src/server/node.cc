@@ -139,7 +139,11 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                  snapshot_reporter_.fill_heartbeat(heartbeat);
                  space_reporter_.fill_heartbeat(heartbeat);
                },
-           .on_update = std::bind_front(&SnapshotManager::apply_update, &snapshots_),
+           .on_update =
+               [this](const pb::ConfigUpdate& update) {
+                 snapshots_.apply_update(update);
+                 placement_.apply_update(update);
+               },
            .on_placement_message =
                [this](const std::string& message) {
                  placement_.handle_controller_message(message);

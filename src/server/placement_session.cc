@@ -81,6 +81,16 @@ void PlacementSession::update_replica(PairId id) {
   if (std::exchange(degraded_replicas_[id], urgency) != urgency) report_degraded_list();
 }
 
+// A volume can be purged while its replica still waits for space, and then no growth would end
+// placement's reservation.
+void PlacementSession::apply_update(const pb::ConfigUpdate& update) {
+  for (const pb::VolumeConfig& config : update.configs()) {
+    if (!config.is_deleted() || !has_leader_answered_) continue;
+    grown_sizes_[PairId(config.volume_id())] = kMaxVolumeSize;
+    reports_.schedule_send();
+  }
+}
+
 void PlacementSession::update_member_size(PairId id, const Replica* replica) {
   if (replica == nullptr || !replica->is_member()) {
     // A create may be waiting for the space of a purged volume.

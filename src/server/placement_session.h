@@ -34,6 +34,7 @@ class PlacementSession {
   // A serialized PlacementToNode from a controller that stands in for placement.
   void handle_controller_message(const std::string& serialized);
   void update_replica(PairId id);
+  void apply_update(const pb::ConfigUpdate& update);
   void schedule_report() { reports_.schedule_send(); }
 
  private:

@@ -467,6 +467,17 @@ TEST_F(NodeTest, CandidateThatAPeerPromotesLearnsOfAnEarlierDeletion) {
   EXPECT_EQ(find_replica(2), nullptr);
 }
 
+TEST_F(NodeTest, TombstoneEndsTheReservationOfAReplicaThatWasNeverCreated) {
+  world.run_for(2s);
+  config.set_is_deleted(true);
+  commit_epoch(0, 2, {2});
+  EXPECT_TRUE(world.run_until(
+      [&] {
+        return std::ranges::count(servers[2].report.grown_volume_ids(), config.volume_id()) > 0;
+      },
+      2s));
+}
+
 TEST_F(NodeTest, CandidateOfAnIdleCopyStaysUntilItsSourceHasVanished) {
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
   world.run_for(2s);
