@@ -88,6 +88,12 @@ class Cluster:
                                 "--retries", "60", "--timeout", "90s",
                                 program=self.upgraded_programs.get(API))
 
+    def has_purge_option(self) -> bool:
+        """Version 0.2.0 refuses that option, and always purges."""
+        program = self.upgraded_programs.get(API, self.program)
+        return "--purge" in subprocess.check_output([program, "volume", "delete", "--help"],
+                                                    text=True)
+
     def create(self, zone_count: int, server_count: int, shard_count: int,
                has_namespaces: bool) -> None:
         self.run_dev("up", "--zones", str(zone_count), "--agents", str(len(AGENTS)),

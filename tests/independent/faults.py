@@ -253,7 +253,7 @@ def recreate_volume(testbed: Testbed, volume: Volume, generator: random.Random) 
     log_event(f"delete {volume.id}")
     testbed.cluster.run_client("volume", "detach", volume.id, agent=volume.agent)
     testbed.cluster.run_client("volume", "delete", volume.id,
-                               *["--purge"] * testbed.has_purge_option())
+                               *["--purge"] * testbed.cluster.has_purge_option())
     volume.agent = generator.choice(AGENTS)
     testbed.create_volume(volume)
 

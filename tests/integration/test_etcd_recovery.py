@@ -72,6 +72,7 @@ def test_restore_recovers_changes_made_after_the_backup(cluster: Cluster, tmp_pa
     volumes = cluster.cli.run("volume", "list")["volumes"]
     assert {volume["name"]: volume["id"] for volume in volumes} == expected_ids
     assert cluster.get_recovery_status()["budget"] == budget
+    accept_rebuild(cluster)  # The restarted server may be a member of the new volume.
     for name, seed in (("moved", 2), ("new", 1)):
         handle = connect_nbd(uris[name])
         assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, seed)

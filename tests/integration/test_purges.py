@@ -81,7 +81,7 @@ def test_creates_succeed_while_deleted_volumes_hold_the_spare_space(start_cluste
                                {"name": f"volume-{index}", "size_bytes": 256 * KIB})
         if response.status == 201:
             tenant.call("DELETE", f"/v1/volumes/{response.body['id']}")
-        return response.status
+        return 201 if response.status == 201 else str(response.body)
 
     with ThreadPoolExecutor(4) as executor:
         assert set(executor.map(create_and_delete, range(60))) == {201}
