@@ -30,6 +30,10 @@ def run_control_plane_outage_episode(testbed: Testbed, generator: random.Random)
     testbed.set_budget("0")
     time.sleep(GRANT_SECONDS)
     testbed.wait_for_recovery()
+    unaffected_volumes = [
+        volume for volume in testbed.volumes
+        if all(name not in (pair["primary"], pair["mirror"]) for pair in
+               testbed.list_pairs(testbed.cluster.run_client("volume", "show", volume.id)))]
     with interrupt_roles(testbed, ["api", "placement", "controller", "etcd"],
                          generator.choice(("kill", "pause"))):
         time.sleep(2 * LEASE_SECONDS)
@@ -40,8 +44,13 @@ def run_control_plane_outage_episode(testbed: Testbed, generator: random.Random)
         for kind in (Kind.WRITE, Kind.READ):
             testbed.expect_service(kind, "a control-plane outage, after a server's return")
         # A server that restarts rejoins only once a controller has answered it.
-        with interrupt_process(testbed, name, generator.choice(METHODS)):
+        method = generator.choice(METHODS)
+        with interrupt_process(testbed, name, method):
             time.sleep(generator.uniform(0, 2))
+        volumes = testbed.volumes if method == "pause" else unaffected_volumes
+        for kind in (Kind.WRITE, Kind.READ):
+            testbed.expect_volume_service(
+                volumes, kind, f"a control-plane outage, on {len(volumes)} volumes with no restart")
     for kind in (Kind.WRITE, Kind.READ):
         testbed.expect_service(kind, "the return of the control plane after a server's")
     testbed.set_budget(DEFAULT_BUDGET)

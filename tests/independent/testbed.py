@@ -119,7 +119,9 @@ class Testbed:
 
     def expect_service(self, kind: Kind, fault: str, volume_count: int | None = None) -> None:
         """Waits for a new request of `kind` to succeed on the first `volume_count` volumes."""
-        volumes = self.volumes[:volume_count]
+        self.expect_volume_service(self.volumes[:volume_count], kind, fault)
+
+    def expect_volume_service(self, volumes: list[Volume], kind: Kind, fault: str) -> None:
         start = time.monotonic()
         with contextlib.suppress(TimeoutError):  # check_availability reports it.
             wait_until(lambda: all(volume.client and volume.client.has_succeeded_since(kind, start)

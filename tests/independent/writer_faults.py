@@ -1,6 +1,7 @@
 """Episodes in which a volume's writer leaves, is fenced, or gets a competitor."""
 
 import contextlib
+import math
 import random
 import re
 import time
@@ -12,7 +13,7 @@ from independent.faults import (
     DEFAULT_BUDGET, GRANT_SECONDS, Episode, choose_flaps, choose_roles, get_other_agent,
     has_distinct_sockets, interrupt_process, interrupt_roles, run_concurrently)
 from independent.record import Fence, Kind
-from independent.testbed import ZONE, Testbed, log_event
+from independent.testbed import ZONE, Testbed, Volume, log_event
 
 # A restarted server of feature level 2 or lower rejoins without a controller after 5 s.
 UNWITNESSED_REJOIN_SECONDS = 7
@@ -36,10 +37,10 @@ def run_client_exit_episode(testbed: Testbed, generator: random.Random) -> None:
                       *choose_flaps(testbed, generator, choose_roles(generator))], generator)
 
 
-def remove_if_awaited(testbed: Testbed, name: str) -> None:
-    """Follows the runbook for a server that its restarted peers need as their witness."""
+def remove_if_awaited(testbed: Testbed, name: str, volumes: list[Volume]) -> None:
+    """Follows the runbook if one of `volumes` needs the server `name` as its witness."""
     reasons = [testbed.cluster.run_client("volume", "show", volume.id)["health_reason"]
-               for volume in testbed.volumes]
+               for volume in volumes]
     if any(f"server remove {name} --force" in (reason or "") for reason in reasons):
         log_event(f"force the removal of {name}")
         testbed.cluster.run_client("server", "remove", name, "--zone", ZONE, "--force")
@@ -52,15 +53,25 @@ def run_departed_writer_episode(testbed: Testbed, generator: random.Random) -> N
     testbed.set_budget("0")
     time.sleep(GRANT_SECONDS)
     configuration = testbed.cluster.run_client("volume", "show", volume.id)
+    mirror_return_time = math.inf
+    unverified_volumes: list[Volume] = []
+
+    def has_verified_mirror(candidate: Volume) -> bool:
+        """With segments, a successful read may have gone to another pair."""
+        return bool(not testbed.has_segments and candidate.client
+                    and candidate.client.has_succeeded_since(Kind.READ, mirror_return_time))
 
     def remove_writer() -> None:
         if generator.random() < 0.4:
             reconnect_clients(testbed)
         else:
+            unverified_volumes.extend(
+                candidate for candidate in testbed.volumes
+                if candidate.agent == volume.agent and not has_verified_mirror(candidate))
             with interrupt_process(testbed, volume.agent, generator.choice(("kill", "stop"))):
                 pass
 
-    # An agent that leaves before the mirror returns cannot verify it, so it needs an operator.
+    # Only a volume whose agent leaves before it has verified the mirror may need an operator.
     leaves_early = generator.random() < 0.5
     with contextlib.ExitStack() as primary_outage:
         with interrupt_process(testbed, configuration["mirror"], "pause_and_kill"):
@@ -69,13 +80,14 @@ def run_departed_writer_episode(testbed: Testbed, generator: random.Random) -> N
                 interrupt_process(testbed, configuration["primary"], "kill"))
             if leaves_early:
                 remove_writer()
+        mirror_return_time = time.monotonic()
         if not leaves_early:
             time.sleep(generator.choice((0, 2)))
             remove_writer()
         time.sleep(3)
         if generator.random() < 0.5:
             testbed.set_budget(DEFAULT_BUDGET)
-            remove_if_awaited(testbed, configuration["primary"])
+            remove_if_awaited(testbed, configuration["primary"], unverified_volumes)
             testbed.expect_service(Kind.WRITE, "an outage of a primary, after its writer has left")
     testbed.set_budget(DEFAULT_BUDGET)
 
