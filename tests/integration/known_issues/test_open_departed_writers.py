@@ -38,7 +38,7 @@ def check_read_completes(handle, offset):
                   f"the read at offset {offset} got no reply in {READ_TIMEOUT_SECONDS} s")
 
 
-@mark_known_issue("A restarted source agent's abandoned writes change blocks that the destination has read")
+@mark_known_issue("A restarted source's abandoned writes change blocks read by the destination")
 def test_destination_reads_after_the_abandoned_writes_of_a_restarted_source(start_cluster):
     cluster = start_cluster(agents=2, set=SETTINGS)
     migration = Migration(cluster)
@@ -65,7 +65,7 @@ def test_destination_reads_after_the_abandoned_writes_of_a_restarted_source(star
     check_promise(first_content == second_content, f"read {first_content}, then {second_content}")
 
 
-@mark_known_issue("After a hand-back just after the primary's death, reads wait for the second copy")
+@mark_known_issue("A hand-back just after a failover makes reads wait for the second copy")
 def test_source_reads_after_a_hand_back_that_follows_a_failover(start_cluster):
     cluster = start_cluster(agents=2, servers_per_zone=3, set=SETTINGS)
     cluster.cli.run("recovery", "pause", "--zone", "a")
@@ -80,7 +80,7 @@ def test_source_reads_after_a_hand_back_that_follows_a_failover(start_cluster):
     check_read_completes(migration.source, 0)
 
 
-@mark_known_issue("After a failover and an agent crash, reads of an unwritten segment wait for its second copy")
+@mark_known_issue("A failover and an agent crash make reads of an unwritten segment wait")
 def test_unwritten_segment_is_readable_after_a_failover_and_an_agent_crash(start_cluster):
     cluster = start_cluster(servers_per_zone=4, set=SETTINGS)
     cluster.cli.run("recovery", "pause", "--zone", "a")
