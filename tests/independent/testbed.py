@@ -13,7 +13,7 @@ from typing import Any
 
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.client import Client, ClientOptions
-from independent.cluster import AGENTS, API, ApiConnection, Cluster, CommandError, wait_until
+from independent.cluster import AGENTS, ApiConnection, Cluster, CommandError, wait_until
 from independent.layout import BLOCK_LAYOUT, BLOCK_SIZE, SECTOR_LAYOUT, UNALIGNED_LAYOUT, Layout
 from independent.record import (
     ApiCall, KeptCopy, Kind, Membership, Operation, Outcome, Record, ServicePeriod, VolumeHistory)
@@ -150,10 +150,6 @@ class Testbed:
     def make_segment_option(self, segment_index: int) -> list[str]:
         return ["--segment", str(segment_index)] * self.has_segments
 
-    def has_purge_option(self) -> bool:
-        """The previous release refuses that option, and always purges."""
-        return self.record.upgrade_end_time != math.inf or API in self.cluster.upgraded_programs
-
     def probe_healthy_zone(self) -> None:
         """Takes volumes through their life cycle. A failed call skips the rest of its cycle."""
         api = ApiConnection(self.cluster)
@@ -165,7 +161,8 @@ class Testbed:
                     ("attach", "POST", f"{path}/attach", {"host": "probe"}),
                     ("show", "GET", path, None),
                     ("detach", "POST", f"{path}/detach", {"host": "probe"}),
-                    ("delete", "DELETE", path + "?purge=true" * self.has_purge_option(), None)):
+                    ("delete", "DELETE", path + "?purge=true" * self.cluster.has_purge_option(),
+                     None)):
                 if self.is_finished.wait(PROBE_INTERVAL_SECONDS):
                     return
                 start = time.monotonic()
