@@ -118,7 +118,8 @@ def test_promises_hold_for_migrations_and_snapshot_trees(tmp_path):
 
 
 # Without `make build-releases` the list is empty, and the test is skipped.
-@pytest.mark.parametrize("previous_program", RELEASED_PROGRAMS, ids=lambda path: path.parent.name)
+@pytest.mark.parametrize("previous_program", RELEASED_PROGRAMS,
+                         ids=[path.parent.name for path in RELEASED_PROGRAMS])
 def test_rolling_upgrade_keeps_the_promises(tmp_path, previous_program):
     options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, zone_count=1,
                          requests_per_second=150, previous_program=previous_program)
