@@ -78,6 +78,8 @@ struct SnapshotSizes {
   // What the snapshots hold, whether or not the head shares it. Writes do not change it.
   std::uint64_t held_bytes = 0;
   std::uint64_t unshared_bytes = 0;  // Of the head, which a new snapshot would add.
+  // What the snapshots take beyond the replica's size in a copy, which has no origin to share.
+  std::uint64_t copy_pinned_bytes = 0;
 };
 
 // A replica's part of the provisioned bytes. An unreserved one only keeps its room in the manifest.
