@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/strings/numbers.h>
+
 #include "common/status.h"
 #include "protocol/volume.pb.h"
 
 namespace bulkhead {
 
 inline constexpr absl::string_view kErrorReasonPayload = "bulkhead/reason";
+inline constexpr absl::string_view kRetryAfterPayload = "bulkhead/retry_after_seconds";
 
 inline Status add_reason(Status status, pb::Error::Reason reason) {
   if (reason != pb::Error::NONE) {
@@ -22,17 +25,32 @@ inline pb::Error::Reason get_reason(const Status& status) {
   return reason;
 }
 
+inline Status add_retry_after(Status status, std::uint32_t seconds) {
+  if (seconds != 0) status.SetPayload(kRetryAfterPayload, absl::Cord(std::to_string(seconds)));
+  return status;
+}
+
+// 0 if `status` names no delay.
+inline std::uint32_t get_retry_after_seconds(const Status& status) {
+  std::uint32_t seconds = 0;
+  const auto text = status.GetPayload(kRetryAfterPayload);
+  return text && absl::SimpleAtoi(std::string(*text), &seconds) ? seconds : 0;
+}
+
 inline pb::Error to_wire_error(const Status& status) {
   pb::Error error;
   error.set_code(static_cast<int>(status.code()));
   error.set_message(get_message(status));
   error.set_reason(get_reason(status));
+  error.set_retry_after_seconds(get_retry_after_seconds(status));
   return error;
 }
 
 // An absent pb::Error has code 0, which is OK.
 inline Status to_status(const pb::Error& error) {
-  return add_reason({static_cast<StatusCode>(error.code()), error.message()}, error.reason());
+  return add_retry_after(
+      add_reason({static_cast<StatusCode>(error.code()), error.message()}, error.reason()),
+      error.retry_after_seconds());
 }
 
 }  // namespace bulkhead
