@@ -108,6 +108,20 @@ void ConfigManager::push_config(NodeId node_id, VolumeId id) {
   if (zone_.nodes.find(node_id) != nullptr) nodes_.get_channel(node_id).push_config(id);
 }
 
+void ConfigManager::fence_segments(VolumeId id, Callback on_done) {
+  CompletionCounter fences(std::move(on_done));
+  for (const pb::VolumeRecord* segment : zone_.volumes.list_segments(id)) {
+    for (const NodeId node_id :
+         {NodeId(segment->primary_node_id()), NodeId(segment->mirror_node_id())}) {
+      if (zone_.nodes.find(node_id) == nullptr) continue;
+      nodes_.get_channel(node_id).fence(
+          VolumeId(segment->volume_id()),
+          [count_down = fences.add_callback()](bool) mutable { count_down(); });
+    }
+  }
+  fences.finish();
+}
+
 void ConfigManager::check_failover(VolumeId id) {
   const pb::VolumeRecord* record = zone_.volumes.find(id);
   if (record == nullptr || record->is_deleted() || record->is_unconfirmed() || is_changing(id))
@@ -148,6 +162,13 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
     }
     case pb::Proposal::TAKE_OVER:
       return handle_takeover(*record, sender_id);
+    case pb::Proposal::SUPERSEDE_WRITER: {
+      if (proposal.writer_number() <= record->min_witness_number())
+        return push_config(sender_id, id);
+      pb::VolumeRecord raised = *record;
+      raised.set_min_witness_number(proposal.writer_number());
+      return commit_record(std::move(raised), Priority::kRequest, {});
+    }
     case pb::Proposal::SWAP_ROLES:
       if (sender_id == record->primary_node_id() &&
           !takeovers_.is_held_down(id, runtime_.get_time()) &&

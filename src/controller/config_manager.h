@@ -42,6 +42,8 @@ class ConfigManager {
 
   [[nodiscard]] const TombstoneCollector& get_tombstones() const { return tombstones_; }
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
+  // Calls back once each member of the volume's segments has the published record or no lease.
+  void fence_segments(VolumeId id, Callback on_done);
 
  private:
   struct Change {

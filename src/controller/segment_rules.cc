@@ -16,6 +16,7 @@ void keep_pair_fields(const pb::VolumeRecord& pair, pb::VolumeRecord& record) {
   record.set_version(pair.version());
   record.set_epoch(pair.epoch());
   record.set_history_id(pair.history_id());
+  record.set_min_witness_number(pair.min_witness_number());
   record.set_primary_node_id(pair.primary_node_id());
   record.set_mirror_node_id(pair.mirror_node_id());
   record.set_retained_node_id(pair.retained_node_id());

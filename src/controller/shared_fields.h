@@ -13,6 +13,7 @@ void copy_shared_fields(const Source& source, Target& target) {
   target.set_version(source.version());
   target.set_epoch(source.epoch());
   target.set_history_id(source.history_id());
+  target.set_min_witness_number(source.min_witness_number());
   target.set_size_bytes(source.size_bytes());
   target.set_tenant(source.tenant());
   target.set_name(source.name());
