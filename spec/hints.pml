@@ -1,7 +1,8 @@
 /*
  * One call that has to outlive the loss of etcd together with one server: a fence, another change
  * (an attach or a deletion), or a promotion (docs/etcd-recovery.md). Nodes 0 and 1 are the members,
- * and any node may be cut off, restart, or be late for the rebuild. `rebuild` has the cutovers.
+ * and any node may be cut off, restart, or be late for the rebuild. The one server is lost, or has
+ * an old disk. Before a fence succeeds, a member may also be removed. `rebuild` has the cutovers.
  */
 
 #define NODE_COUNT 4
@@ -12,6 +13,7 @@
 #define ACCEPT_SURVIVOR_EARLY 4
 #define KEEP_ATTACHMENT 5
 #define FENCE_ON_ONE_SERVER 6
+#define FENCE_WITH_STOPPED_PEER 7
 #ifndef BUG
 #define BUG 0
 #endif
@@ -28,6 +30,8 @@ byte storing_nodes;   /* They have the call's config, as a replica's or as a hin
 byte restarted_nodes; /* No controller has checked them since, so they pair with nobody. */
 byte exited_nodes;    /* The controller has seen that restart. */
 byte lost_node;
+byte old_disk_node;
+byte removed_node;
 byte reported_nodes;
 byte vouching_nodes; /* They had not restarted when they reported. */
 bool is_call_reported;
@@ -44,13 +48,26 @@ proctype Node(byte node) {
   :: d_step { !is_etcd_lost && (restarted_nodes & node) -> exited_nodes = exited_nodes | node }
   /* A registration brings a member its latest config. */
   :: d_step {
-      !is_etcd_lost && (restarted_nodes & node) ->
+      !is_etcd_lost && (restarted_nodes & node) && node != removed_node ->
       restarted_nodes = restarted_nodes & ~node;
       exited_nodes = exited_nodes & ~node;
       storing_nodes = storing_nodes | (is_committed -> node & MEMBERS : 0)
     }
   :: d_step {
-      is_etcd_lost && lost_node == 0 && !(reported_nodes & node) ->
+      !is_etcd_lost && call == FENCE && !has_succeeded && (node & MEMBERS) && removed_node == 0 ->
+      removed_node = node;
+      lost_node = node;
+      storing_nodes = storing_nodes & ~node;
+      restarted_nodes = restarted_nodes | node
+    }
+  :: d_step {
+      is_etcd_lost && lost_node == removed_node && old_disk_node == 0 && !(reported_nodes & node) ->
+      old_disk_node = node;
+      storing_nodes = storing_nodes & ~node;
+      restarted_nodes = restarted_nodes | node
+    }
+  :: d_step {
+      is_etcd_lost && lost_node == 0 && old_disk_node == 0 && !(reported_nodes & node) ->
       lost_node = node;
       restarted_nodes = restarted_nodes | node
     }
@@ -68,7 +85,8 @@ proctype Node(byte node) {
   ((call == CHANGE && is_pair_broken && is_stored_twice) ||                                \
    (call == PROMOTION && is_pair_broken && (storing_nodes & PROMOTED_NODE)) ||             \
    (call == FENCE && is_member_stored &&                                                   \
-    (is_stored_twice || (exited_nodes & MEMBERS & ~storing_nodes) || BUG == FENCE_ON_ONE_SERVER)))
+    (is_stored_twice || removed_node != 0 || BUG == FENCE_ON_ONE_SERVER ||                 \
+     (BUG == FENCE_WITH_STOPPED_PEER && (exited_nodes & MEMBERS & ~storing_nodes)))))
 #define ends_attachment ((lost_node & MEMBERS) && !(vouching_nodes & MEMBERS) && BUG != KEEP_ATTACHMENT)
 #define is_call_kept (!has_succeeded || is_call_reported)
 
@@ -85,7 +103,7 @@ proctype Controller() {
   :: d_step {
       is_etcd_lost && contains(reported_nodes | lost_node, (BUG == ACCEPT_SURVIVOR_EARLY -> MEMBERS : ALL_NODES)) ->
       assert(is_call_kept || (call == FENCE && ends_attachment) ||
-             (call == PROMOTION && lost_node == PROMOTED_NODE))
+             (call == PROMOTION && (lost_node | old_disk_node) == PROMOTED_NODE))
     }
   od
 }

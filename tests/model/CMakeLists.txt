@@ -63,7 +63,7 @@ add_model_controls(rebuild MACROS HAS_EARLY_ACCEPT=1 BUGS DELETE_ON_REMOVAL)
 
 add_model_test(hints lost_server holds)
 add_model_controls(hints BUGS SKIP_HINTS TRUST_SILENT_MEMBERS TRUST_RESTARTED_MEMBER
-                   ACCEPT_SURVIVOR_EARLY KEEP_ATTACHMENT FENCE_ON_ONE_SERVER)
+                   ACCEPT_SURVIVOR_EARLY KEEP_ATTACHMENT FENCE_ON_ONE_SERVER FENCE_WITH_STOPPED_PEER)
 
 add_model_test(attachment late_requests holds)
 add_model_controls(attachment BUGS ATTACH_BY_HOST_NAME NO_REVISION DETACH_ANY_HOLDER)
