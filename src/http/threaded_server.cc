@@ -1,15 +1,26 @@
 #include "http/threaded_server.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <cmath>
 #include <future>
 #include <list>
 #include <thread>
+#include <tuple>
 
 namespace bulkhead {
 namespace {
 
 // The kernel assigns connections to threads by a hash, which is even only over many of them.
 constexpr std::size_t kMinConnectionsPerThread = 256;
+
+// Each step of niceness divides a thread's weight by 1.25. When processors are scarce, the
+// connection threads together then get about the share of the handler's thread, which every call
+// needs.
+int compute_niceness_increment(std::size_t thread_count) {
+  return static_cast<int>(std::lround(std::log(thread_count) / std::log(1.25)));
+}
 
 using Poster = absl::AnyInvocable<void(Callback)>;
 
@@ -26,16 +37,19 @@ class ServerThread {
   }
 
   // Returns once the thread listens.
-  Status start(const HttpServerOptions& options) {
+  Status start(const HttpServerOptions& options, int niceness_increment) {
     std::promise<Status> listening;
     std::future<Status> status = listening.get_future();
-    thread_ = std::jthread([this, &options, listening = std::move(listening)]() mutable {
-      const Status result = start_listening(options);
-      listening.set_value(result);
-      if (result.ok()) loop_->run();
-      server_.reset();
-      loop_.reset();
-    });
+    thread_ = std::jthread(
+        [this, &options, niceness_increment, listening = std::move(listening)]() mutable {
+          // On Linux it applies to the calling thread, and only a negative increment can fail.
+          std::ignore = ::nice(niceness_increment);
+          const Status result = start_listening(options);
+          listening.set_value(result);
+          if (result.ok()) loop_->run();
+          server_.reset();
+          loop_.reset();
+        });
     return status.get();
   }
 
@@ -81,8 +95,10 @@ class ThreadedHttpServer final : public HttpServer {
   ThreadedHttpServer(std::string address, HttpHandler handler)
       : address_(std::move(address)), handler_(std::make_shared<HttpHandler>(std::move(handler))) {}
 
-  Status add_thread(EventLoop& handler_loop, const HttpServerOptions& options) {
-    return threads_.emplace_back(handler_loop.create_poster(), handler_).start(options);
+  Status add_thread(EventLoop& handler_loop, const HttpServerOptions& options,
+                    int niceness_increment) {
+    return threads_.emplace_back(handler_loop.create_poster(), handler_)
+        .start(options, niceness_increment);
   }
 
   [[nodiscard]] const std::string& get_address() const override { return address_; }
@@ -119,7 +135,8 @@ Result<std::unique_ptr<HttpServer>> listen_on_threads(EventLoop& loop, HttpServe
 
   auto server = std::make_unique<ThreadedHttpServer>(address, std::move(handler));
   for (std::size_t index = 0; index < thread_count; ++index) {
-    BULKHEAD_RETURN_IF_ERROR(server->add_thread(loop, options));
+    BULKHEAD_RETURN_IF_ERROR(
+        server->add_thread(loop, options, compute_niceness_increment(thread_count)));
   }
   return server;
 }

@@ -202,9 +202,10 @@ void SocketStream::start_receive() {
       });
 }
 
+bool SocketStream::is_anonymous_caller() const { return is_accepted_ && tls_ && !peer_identity_; }
+
 void SocketStream::handle_receive(int result) {
-  const bool is_anonymous_caller = is_accepted_ && tls_ && !peer_identity_;
-  if (result > 0 || !is_anonymous_caller || state_ == State::kClosed)
+  if (result > 0 || !is_anonymous_caller() || state_ == State::kClosed)
     return process_receive(result);
   // Callers of the API can close by the thousand at once, and like their handshakes this must not
   // delay the other connections (journal/api-bulkheads.md).
@@ -235,7 +236,12 @@ void SocketStream::process_input() {
   }
   if (state_ >= State::kReleasing) return;
   if (is_close_requested_) received_ = {};
-  has_input_ended_ ? handle_end_of_input() : start_receive();
+  if (!has_input_ended_) return start_receive();
+  if (!is_anonymous_caller() || !tls_->is_closed_by_peer()) return handle_end_of_input();
+  // As in handle_receive(), which takes a TLS close_notify for data.
+  loop_.schedule_background([self = shared_from_this()] {
+    if (self->state_ < State::kReleasing) self->handle_end_of_input();
+  });
 }
 
 Buffer SocketStream::take_unit() {

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
+#include <filesystem>
 #include <list>
 #include <set>
 #include <thread>
@@ -104,6 +106,20 @@ TEST_F(HttpTest, ThreadedServerRunsTheHandlerOnItsLoopAndKeepsItsPort) {
   EXPECT_EQ(server_->get_connection_count(), 40);
   EXPECT_FALSE(
       listen_on_threads(*loop_, {.address = server_->get_address()}, 4, handle_request).ok());
+}
+
+TEST_F(HttpTest, ConnectionThreadsTogetherHaveTheWeightOfTheHandlersThread) {
+  constexpr std::size_t kThreadCount = 8;
+  const int handler_niceness = ::getpriority(PRIO_PROCESS, 0);
+  server_ = *listen_on_threads(*loop_, {.address = "127.0.0.1:0", .max_connection_count = 4096},
+                               kThreadCount, [](auto, auto) {});
+  std::size_t yielding_count = 0;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    const int niceness = ::getpriority(PRIO_PROCESS, std::stoi(task.path().filename()));
+    // 1.25 to the power of 9 is 7.5.
+    if (niceness == std::min(handler_niceness + 9, PRIO_MAX - 1)) ++yielding_count;
+  }
+  EXPECT_GE(yielding_count, kThreadCount);
 }
 
 TEST_F(HttpTest, LateResponseIsNotTakenForTheNextRequest) {

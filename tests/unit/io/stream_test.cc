@@ -250,7 +250,11 @@ TEST_F(StreamTest, SilentPeerGivesWayAtTheLimit) {
   EXPECT_TRUE(wait_for_servers(1));
 }
 
-TEST_F(StreamTest, AnonymousCallersThatCloseAtOnceDoNotDelayAnother) {
+// The parameter is whether the callers send a TLS close_notify.
+class ClosingCallersTest : public StreamTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(CloseNotify, ClosingCallersTest, testing::Bool());
+
+TEST_P(ClosingCallersTest, AnonymousCallersThatCloseAtOnceDoNotDelayAnother) {
   constexpr std::size_t kClosingCount = 40;
   listen({.tls = create_context({Role::kApi, "", "api"}), .require_client_certificate = false});
   const auto tls = TlsContext::load({.ca = pki.get_region_ca_path()}).value();
@@ -270,7 +274,9 @@ TEST_F(StreamTest, AnonymousCallersThatCloseAtOnceDoNotDelayAnother) {
   for (std::size_t index = 1; index <= kClosingCount; ++index) {
     servers_[index]->stream->set_handlers({.on_closed = handle_close});
   }
-  clients_.resize(1);
+  if (!GetParam()) clients_.resize(1);
+  for (std::size_t index = 1; index < clients_.size(); ++index)
+    clients_[index]->stream->close_after_flush();
   ASSERT_TRUE(run_until([&] { return closed_count_at_delivery && closed_count == kClosingCount; }));
   EXPECT_LT(*closed_count_at_delivery, kClosingCount / 2);
 }
