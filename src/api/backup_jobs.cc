@@ -1,10 +1,12 @@
 #include "api/backup_jobs.h"
 
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "api/errors.h"
+#include "security/crypto.h"
 
 namespace bulkhead {
 namespace {
@@ -27,6 +29,14 @@ bool have_same_parameters(const BackupCall& first, const BackupCall& call) {
          call.claims.is_operator == first.claims.is_operator &&
          call.store_name == first.store_name &&
          serialize_parameters(call.request) == serialize_parameters(first.request);
+}
+
+// Equal on every instance for the repetitions of a call.
+std::string derive_request_id(const BackupCall& call) {
+  if (call.idempotency_key.empty()) return "";
+  return absl::BytesToHexString(compute_sha256(
+      fmt::format("{}\n{}\n{}\n{}\n{}", call.claims.is_operator, call.claims.tenant,
+                  call.store_name, call.idempotency_key, serialize_parameters(call.request))));
 }
 
 }  // namespace
@@ -105,11 +115,16 @@ void BackupJobs::record_result(BackupJob& job, Result<std::string> result) {
   spdlog::info("backup {} of tenant {} has ended: {:?}", job.id, job.call.claims.tenant,
                result.status().ToString());
   job.result = std::move(result);
-  ended_ids_.push_back(job.id);
+  ended_ids_by_tenant_[job.call.claims.tenant].push_back(job.id);
   job.worker.reset();
-  if (ended_ids_.size() <= kMaxEndedJobCount) return;
-  jobs_.erase(ended_ids_.front());
-  ended_ids_.pop_front();
+  if (++ended_count_ <= kMaxEndedJobCount) return;
+  // The tenant with the most results loses one, so that its calls displace no other tenant's.
+  const auto largest = std::ranges::max_element(
+      ended_ids_by_tenant_, {}, [](const auto& entry) { return entry.second.size(); });
+  jobs_.erase(largest->second.front());
+  largest->second.pop_front();
+  --ended_count_;
+  if (largest->second.empty()) ended_ids_by_tenant_.erase(largest);
 }
 
 Status BackupJobs::check_capacity(const BackupCall& call) const {
@@ -147,6 +162,7 @@ Result<BackupJob*> BackupJobs::add_job(BackupCall call) {
   BULKHEAD_RETURN_IF_ERROR(check_capacity(call));
   pb::BackupWorkerInput input;
   *input.mutable_request() = call.request;
+  input.mutable_request()->set_request_id(derive_request_id(call));
   *input.mutable_store() = store->second;
   input.set_token(call.token);
   const std::uint64_t rate = call.request.bytes_per_second();

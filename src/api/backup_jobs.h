@@ -91,7 +91,8 @@ class BackupJobs {
   Runtime& runtime_;
   BackupJobOptions options_;
   std::map<std::string, BackupJob> jobs_;
-  std::deque<std::string> ended_ids_;
+  std::map<std::string, std::deque<std::string>> ended_ids_by_tenant_;
+  std::size_t ended_count_ = 0;
 };
 
 }  // namespace bulkhead

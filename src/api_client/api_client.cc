@@ -53,6 +53,8 @@ struct ApiClient::PendingCall {
   Result<json> result = Result<json>();
 };
 
+std::string generate_idempotency_key() { return absl::BytesToHexString(generate_random_bytes(16)); }
+
 std::string make_zone_target(std::string_view zone, std::string_view suffix) {
   return fmt::format("/v1/zones/{}{}", encode_url_component(zone), suffix);
 }
@@ -106,8 +108,9 @@ HttpRequest ApiClient::make_request(const ApiRequest& api_request) const {
                       .target = api_request.target,
                       .headers = {{"Authorization", "Bearer " + config_.token}}};
   if (api_request.method != "GET") {
-    request.headers.emplace_back("Idempotency-Key",
-                                 absl::BytesToHexString(generate_random_bytes(16)));
+    request.headers.emplace_back("Idempotency-Key", api_request.idempotency_key.empty()
+                                                        ? generate_idempotency_key()
+                                                        : api_request.idempotency_key);
   }
   if (!api_request.body.is_null()) {
     request.headers.emplace_back("Content-Type", "application/json");

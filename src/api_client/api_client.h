@@ -15,8 +15,11 @@ namespace bulkhead {
 struct ApiRequest {
   std::string method;
   std::string target;
-  nlohmann::json body;  // Null for none.
+  nlohmann::json body;               // Null for none.
+  std::string idempotency_key = {};  // If it is empty, each call of a change generates one.
 };
+
+std::string generate_idempotency_key();
 
 // "/v1/zones/ZONE" followed by `suffix`.
 std::string make_zone_target(std::string_view zone, std::string_view suffix);

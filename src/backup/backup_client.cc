@@ -18,6 +18,10 @@ std::string make_volume_target(const std::string& volume_id) {
   return "/v1/volumes/" + encode_url_component(volume_id);
 }
 
+json make_restore_holder() {
+  return {{"host", kRestoreHost}, {"agent_id", absl::BytesToHexString(generate_random_bytes(16))}};
+}
+
 // Empty if the field is null or absent.
 std::string get_text_field(const json& object, const char* key) {
   const auto field = object.find(key);
@@ -70,7 +74,8 @@ Result<CreateResult> BackupClient::back_up_snapshot(ObjectStore& store,
                       snapshot_name);
   }
   BULKHEAD_ASSIGN_OR_RETURN(device, open_attached_device(attachment.dump(), credentials_));
-  CreateOptions options{.tenant = get_text_field(volume, "tenant"), .source = source};
+  CreateOptions options{
+      .tenant = get_text_field(volume, "tenant"), .source = source, .request_id = request_id_};
   if (!is_full) options.list_snapshots = [&] { return fetch_snapshot_contents(api_, target); };
   return create_backup(store, *device, options, transfer_);
 }
@@ -79,6 +84,7 @@ Result<RestoreResult> BackupClient::restore_volume(const Backup& backup,
                                                    const RestoreTarget& target) {
   BULKHEAD_RETURN_IF_ERROR(load_agent_tls(credentials_).status());  // Before anything is created.
   BULKHEAD_ASSIGN_OR_RETURN(result, prepare_volume(backup, target));
+  if (get_text_field(result.volume, "restoring_from").empty()) return std::move(result);
   if (const Status status = fill_volume(backup, result); !status.ok()) {
     return make_error(status.code(),
                       "{}\nThe restore of {}/{} is not confirmed. Repeat the command to resume it, "
@@ -113,6 +119,14 @@ Result<RestoreResult> BackupClient::prepare_volume(const Backup& backup,
       volume, api_.call({"GET", make_zone_target(
                                     target.zone,
                                     "/volumes/" + encode_url_component(target.name) + query)}));
+  if (get_text_field(volume, "restoring_from").empty() && !request_id_.empty()) {
+    // This has no effect, and succeeds only if the volume remembers the key.
+    const Result<json> completed =
+        complete_restore(get_text_field(volume, "id"), make_restore_holder());
+    if (completed.ok()) return RestoreResult{*completed};
+    if (absl::IsUnavailable(completed.status()) || absl::IsDeadlineExceeded(completed.status()))
+      return completed.status();
+  }
   if (get_text_field(volume, "restoring_from") != backup.format_id()) return created.status();
   // The revision keeps this from fencing a user, if the earlier restore completes meanwhile.
   BULKHEAD_ASSIGN_OR_RETURN(detached,
@@ -126,8 +140,7 @@ Result<RestoreResult> BackupClient::prepare_volume(const Backup& backup,
 
 Status BackupClient::fill_volume(const Backup& backup, RestoreResult& result) {
   const std::string target = make_volume_target(get_text_field(result.volume, "id"));
-  const json holder{{"host", kRestoreHost},
-                    {"agent_id", absl::BytesToHexString(generate_random_bytes(16))}};
+  const json holder = make_restore_holder();
   json attach_body = holder;
   attach_body["restoring_from"] = backup.format_id();
   BULKHEAD_ASSIGN_OR_RETURN(attachment, api_.call({"POST", target + "/attach", attach_body}));
@@ -139,10 +152,15 @@ Status BackupClient::fill_volume(const Backup& backup, RestoreResult& result) {
     api_.call({"POST", target + "/detach", holder}).IgnoreError();  // So that it can be deleted.
     return downloaded_bytes.status();
   }
-  BULKHEAD_ASSIGN_OR_RETURN(volume, api_.call({"POST", target + "/complete-restore", holder}));
+  BULKHEAD_ASSIGN_OR_RETURN(volume, complete_restore(get_text_field(result.volume, "id"), holder));
   result.volume = std::move(volume);
   result.downloaded_bytes = *downloaded_bytes;
   return {};
+}
+
+Result<json> BackupClient::complete_restore(const std::string& volume_id, const json& holder) {
+  return api_.call(
+      {"POST", make_volume_target(volume_id) + "/complete-restore", holder, request_id_});
 }
 
 }  // namespace bulkhead::backup

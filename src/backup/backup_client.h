@@ -28,9 +28,14 @@ struct RestoreResult {
 // through this process.
 class BackupClient {
  public:
-  // `credentials` are those of an agent.
-  BackupClient(ApiClient& api, TlsFiles credentials, TransferOptions transfer = {})
-      : api_(api), credentials_(std::move(credentials)), transfer_(std::move(transfer)) {}
+  // `credentials` are those of an agent. A create or restore has no second effect if an earlier one
+  // had the same `request_id`, unless that is empty.
+  BackupClient(ApiClient& api, TlsFiles credentials, TransferOptions transfer = {},
+               std::string request_id = "")
+      : api_(api),
+        credentials_(std::move(credentials)),
+        transfer_(std::move(transfer)),
+        request_id_(std::move(request_id)) {}
 
   // With `is_full`, the backup shares no data with an earlier one. With `expected_content_id`, it
   // fails if the name belongs to another snapshot.
@@ -44,10 +49,13 @@ class BackupClient {
  private:
   Result<RestoreResult> prepare_volume(const Backup& backup, const RestoreTarget& target);
   Status fill_volume(const Backup& backup, RestoreResult& result);
+  Result<nlohmann::json> complete_restore(const std::string& volume_id,
+                                          const nlohmann::json& holder);
 
   ApiClient& api_;
   TlsFiles credentials_;
   TransferOptions transfer_;
+  std::string request_id_;
 };
 
 }  // namespace bulkhead::backup

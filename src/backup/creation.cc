@@ -1,6 +1,7 @@
 #include "backup/creation.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/escaping.h>
 
 #include <atomic>
 #include <optional>
@@ -8,12 +9,24 @@
 #include "backup/deletion.h"
 #include "client/block_ranges.h"
 #include "common/names.h"
+#include "security/crypto.h"
 
 namespace bulkhead::backup {
 namespace {
 
 // An attempt fails if its base is deleted or not served. The attempt after these uses no base.
 constexpr int kMaxIncrementalAttemptCount = 4;
+// A repetition's backup that has made this many attempts fail counts as abandoned.
+constexpr int kMaxConflictCount = 8;
+
+// A key that is reused for a later snapshot of the same name must not return the earlier backup.
+std::string derive_request_name(const CreateOptions& options) {
+  if (options.request_id.empty()) return "";
+  return absl::BytesToHexString(
+      compute_sha256(fmt::format("{}:{}:{}", options.request_id, options.source.snapshot_id(),
+                                 options.source.content_id()))
+          .substr(0, 16));
+}
 
 class BackupWriter {
  public:
@@ -22,12 +35,21 @@ class BackupWriter {
       : series_(store, options.tenant, generate_backup_id(options.source.volume_id()).series),
         snapshot_(snapshot),
         options_(options),
-        transfer_(transfer) {}
+        transfer_(transfer),
+        request_name_(derive_request_name(options)) {}
 
   Result<CreateResult> write_backup() {
-    for (int attempt_count = 0;; ++attempt_count) {
+    for (int attempt_count = 0;;) {
+      BULKHEAD_ASSIGN_OR_RETURN(repeated_suffixes, list_repeated_suffixes());
       BULKHEAD_ASSIGN_OR_RETURN(backups, list_backups(series_, transfer_.thread_count));
+      for (const Backup& backup : backups) {
+        if (!repeated_suffixes.contains(backup.suffix)) continue;
+        if (is_of_same_volume(backup, Stage::kComplete)) return CreateResult{backup};
+        if (is_of_same_volume(backup, Stage::kPlanned))
+          return finish_backup(backup, /*is_resumed=*/true);
+      }
       if (const Backup* interrupted = find_interrupted_backup(backups); interrupted != nullptr) {
+        BULKHEAD_RETURN_IF_ERROR(record_request(interrupted->suffix));
         return finish_backup(*interrupted, /*is_resumed=*/true);
       }
       const Backup* base = nullptr;
@@ -37,11 +59,38 @@ class BackupWriter {
       }
       const Result<Backup> planned = plan_backup(base);
       if (planned.ok()) return finish_backup(*planned, /*is_resumed=*/false);
+      if (absl::IsAlreadyExists(planned.status())) continue;
+      ++attempt_count;
       if (base == nullptr || !absl::IsAborted(planned.status())) return planned.status();
     }
   }
 
  private:
+  [[nodiscard]] Result<std::set<std::string>> list_repeated_suffixes() const {
+    if (request_name_.empty()) return std::set<std::string>();
+    return series_.list_request_suffixes(request_name_);
+  }
+
+  [[nodiscard]] Status record_request(const std::string& suffix) const {
+    return request_name_.empty() ? Status() : series_.write_request(request_name_, suffix);
+  }
+
+  // Fails with ALREADY_EXISTS if a repetition has another backup. Each process records its backup
+  // before it looks for others, so at most one of two concurrent ones continues.
+  Status claim_request(const std::string& suffix) {
+    BULKHEAD_RETURN_IF_ERROR(record_request(suffix));
+    BULKHEAD_ASSIGN_OR_RETURN(other_suffixes, list_repeated_suffixes());
+    other_suffixes.erase(suffix);
+    if (other_suffixes.empty()) return {};
+    BULKHEAD_ASSIGN_OR_RETURN(states, series_.list_states());
+    for (const auto& [other_suffix, state] : states) {
+      if (other_suffixes.contains(other_suffix) && state.stage != Stage::kDeleted &&
+          conflict_counts_[other_suffix]++ < kMaxConflictCount)
+        return absl::AlreadyExistsError("a repetition of the call has made a backup");
+    }
+    return {};
+  }
+
   [[nodiscard]] bool is_of_same_volume(const Backup& backup, Stage stage) const {
     return backup.stage == stage && backup.manifest.ok() &&
            backup.manifest->source().volume_id() == options_.source.volume_id();
@@ -78,7 +127,7 @@ class BackupWriter {
     return base;
   }
 
-  // Fails with ABORTED if `base` cannot be used.
+  // Fails with ABORTED if `base` cannot be used, or like claim_request().
   Result<Backup> plan_backup(const Backup* base) {
     const std::string suffix = generate_backup_id(options_.source.volume_id()).suffix;
     pb::BackupManifest manifest;
@@ -93,7 +142,9 @@ class BackupWriter {
       }
     }
     BULKHEAD_RETURN_IF_ERROR(write_manifest(suffix, Stage::kStarted, manifest));
-    if (const Status status = plan_regions(suffix, base, manifest); !status.ok()) {
+    Status status = plan_regions(suffix, base, manifest);
+    if (status.ok()) status = claim_request(suffix);
+    if (!status.ok()) {
       // No other process can continue it. After a second error it is listed as incomplete.
       delete_backup(series_, suffix, transfer_.thread_count).IgnoreError();
       return status;
@@ -202,7 +253,7 @@ class BackupWriter {
                                phase.wait_for_rate_limit(pack.size);
                                BULKHEAD_ASSIGN_OR_RETURN(content,
                                                          snapshot_.read_ranges(pack.list_ranges()));
-                               return upload_object(key, content);
+                               return count_upload(series_.write_pack(key, content));
                              });
   }
 
@@ -212,15 +263,20 @@ class BackupWriter {
   }
 
   Status upload_object(const std::string& key, std::string_view content) {
-    BULKHEAD_ASSIGN_OR_RETURN(size, series_.write_object(key, content));
-    uploaded_bytes_ += size;
-    return {};
+    return count_upload(series_.write_object(key, content));
+  }
+
+  Status count_upload(const Result<std::uint64_t>& size) {
+    uploaded_bytes_ += size.value_or(0);
+    return size.status();
   }
 
   const Series series_;
   BlockDevice& snapshot_;
   const CreateOptions& options_;
   const TransferOptions& transfer_;
+  const std::string request_name_;
+  std::map<std::string, int> conflict_counts_;  // By suffix.
   std::atomic<std::uint64_t> uploaded_bytes_ = 0;
 };
 

@@ -20,6 +20,8 @@ struct CreateOptions {
   std::function<Result<SnapshotContents>()> list_snapshots;
   std::uint64_t region_size = kMaxRegionSize;
   std::uint64_t pack_size = kMaxPackSize;
+  // Creates of one snapshot with the same id, in any process, share one backup. It may be empty.
+  std::string request_id;
 };
 
 struct CreateResult {

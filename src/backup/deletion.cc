@@ -54,6 +54,8 @@ class ReferenceScan {
         return series_.remove_object(keys[index]);
       }));
     }
+    BULKHEAD_RETURN_IF_ERROR(
+        series_.remove_requests([&](const std::string& suffix) { return is_deleted(suffix); }));
     for (const auto& [suffix, state] : states_) {
       if (state.stage != Stage::kDeleted || !state.has_manifest) continue;
       for (const Stage stage : {Stage::kComplete, Stage::kPlanned, Stage::kStarted}) {

@@ -79,7 +79,13 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Result<std::string> get_object(const std::string& key, std::size_t max_size) override {
-    return look_up_key(key, [&] { return read_object_file(root_ / key, max_size); });
+    return look_up_key(
+        key, [&] { return read_object_file(root_ / key, max_size, /*is_suffix=*/false); });
+  }
+
+  Result<std::string> get_object_suffix(const std::string& key, std::size_t max_size) override {
+    return look_up_key(key,
+                       [&] { return read_object_file(root_ / key, max_size, /*is_suffix=*/true); });
   }
 
   Status remove_object(const std::string& key) override {
@@ -115,16 +121,19 @@ class DirectoryStore final : public ObjectStore {
                       (root_ / key).string());
   }
 
-  static Result<std::string> read_object_file(const fs::path& path, std::size_t max_size) {
+  static Result<std::string> read_object_file(const fs::path& path, std::size_t max_size,
+                                              bool is_suffix) {
     const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
     struct stat attributes {};
     if (!file.is_open() || ::fstat(file.get(), &attributes) != 0) {
       return make_system_error(errno, "cannot open {}", path.string());
     }
     std::string content(std::min<std::size_t>(attributes.st_size, max_size), '\0');
+    const std::size_t start = is_suffix ? attributes.st_size - content.size() : 0;
     for (std::size_t offset = 0; offset < content.size();) {
       const ssize_t size =
-          TEMP_FAILURE_RETRY(::read(file.get(), &content[offset], content.size() - offset));
+          TEMP_FAILURE_RETRY(::pread(file.get(), &content[offset], content.size() - offset,
+                                     static_cast<off_t>(start + offset)));
       if (size < 0) return make_system_error(errno, "cannot read {}", path.string());
       if (size == 0) content.resize(offset);
       offset += size;

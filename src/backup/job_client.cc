@@ -45,7 +45,8 @@ ApiRequest make_api_request(const std::string& store_name, const pb::BackupReque
 Result<json> run_request_in_region(ApiClient& api, const std::string& store_name,
                                    const pb::BackupRequest& request,
                                    const ProgressHandler& on_progress) {
-  const ApiRequest start = make_api_request(store_name, request);
+  ApiRequest start = make_api_request(store_name, request);
+  start.idempotency_key = generate_idempotency_key();  // Also for a start on another instance.
   Result<json> job = api.call(start);
   if (request.action() == pb::BackupRequest::LIST) return job;
   for (Duration delay = kFirstPollDelay; job.ok(); delay = std::min(2 * delay, kMaxPollDelay)) {

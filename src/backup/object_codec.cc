@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "common/check.h"
+#include "common/types.h"
 #include "security/crypto.h"
 
 namespace bulkhead::backup {
@@ -19,6 +20,29 @@ constexpr std::string_view kObjectMagic =
     "BULKHEAD"sv;
 constexpr std::uint32_t kObjectVersion = 1;
 constexpr int kCompressionLevel = 1;
+constexpr std::string_view kTrailerMagic = "\x51\x2a\x4d\x18";
+constexpr std::size_t kTrailerHeaderSize = kTrailerMagic.size() + sizeof(std::uint32_t);
+// A longer one would exceed the object size that earlier releases read.
+constexpr std::size_t kBlockChecksumSize = 8;
+
+std::string encode_little_u32(std::uint32_t value) {
+  boost::endian::native_to_little_inplace(value);
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+std::string compute_block_checksums(std::string_view key, std::string_view data) {
+  std::string checksums;
+  for (std::size_t offset = 0; offset < data.size(); offset += kBlockSize) {
+    checksums.append(compute_sha256(std::string(key).append(data.substr(offset, kBlockSize))), 0,
+                     kBlockChecksumSize);
+  }
+  return checksums;
+}
+
+std::string make_pack_trailer(std::string_view key, std::string_view content) {
+  const std::string checksums = compute_block_checksums(key, content);
+  return std::string(kTrailerMagic) + encode_little_u32(checksums.size()) + checksums;
+}
 
 Status make_damage_error(std::string_view key, std::string_view cause) {
   return make_error(StatusCode::kDataLoss, "object {} is damaged: {}", key, cause);
@@ -27,9 +51,8 @@ Status make_damage_error(std::string_view key, std::string_view cause) {
 }  // namespace
 
 std::string make_object_header(std::string_view key, std::string_view content) {
-  const std::uint32_t version = boost::endian::native_to_little(kObjectVersion);
   return std::string(kObjectMagic)
-      .append(reinterpret_cast<const char*>(&version), sizeof(version))
+      .append(encode_little_u32(kObjectVersion))
       .append(compute_sha256(std::string(key) + compute_sha256(content)));
 }
 
@@ -48,6 +71,23 @@ std::string encode_object(std::string_view key, std::string_view content) {
   BULKHEAD_CHECK(!ZSTD_isError(size));
   object.resize(kObjectHeaderSize + size);
   return object;
+}
+
+std::string encode_pack(std::string_view key, std::string_view content) {
+  std::string object = encode_object(key, content) + make_pack_trailer(key, content);
+  BULKHEAD_CHECK(object.size() <= get_max_object_size(content.size()));
+  return object;
+}
+
+std::size_t get_pack_trailer_size(std::size_t content_size) {
+  return kTrailerHeaderSize + content_size / kBlockSize * kBlockChecksumSize;
+}
+
+bool matches_pack_trailer(std::string_view key, std::string_view trailer, std::size_t pack_offset,
+                          std::string_view data) {
+  const std::size_t offset = get_pack_trailer_size(pack_offset);
+  return trailer.starts_with(kTrailerMagic) && offset <= trailer.size() &&
+         trailer.substr(offset).starts_with(compute_block_checksums(key, data));
 }
 
 Result<std::string> decode_object(std::string_view key, std::string_view object,
@@ -73,6 +113,10 @@ Result<std::string> decode_object(std::string_view key, std::string_view object,
   if (!object.starts_with(make_object_header(key, content))) {
     return make_damage_error(key, "its checksum does not match");
   }
+  const std::string_view trailer = frame.substr(
+      std::min(frame.size(), ZSTD_findFrameCompressedSize(frame.data(), frame.size())));
+  if (!trailer.empty() && trailer != make_pack_trailer(key, content))
+    return make_damage_error(key, "the checksums of its blocks do not match");
   return content;
 }
 

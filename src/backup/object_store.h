@@ -20,6 +20,8 @@ class ObjectStore {
   virtual Status put_object(const std::string& key, std::string_view content) = 0;
   // Returns at most the first `max_size` bytes. Fails with NOT_FOUND only if the object is missing.
   virtual Result<std::string> get_object(const std::string& key, std::size_t max_size) = 0;
+  // Like get_object(), for the last `max_size` bytes.
+  virtual Result<std::string> get_object_suffix(const std::string& key, std::size_t max_size) = 0;
   // Succeeds if the object is missing.
   virtual Status remove_object(const std::string& key) = 0;
   // The names of the objects and directories directly in `directory`, which is empty or ends with

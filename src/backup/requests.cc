@@ -88,7 +88,7 @@ class RequestRunner {
  private:
   [[nodiscard]] BackupClient make_client() const {
     BULKHEAD_CHECK(context_.api != nullptr);
-    return {*context_.api, context_.agent_credentials, transfer_};
+    return {*context_.api, context_.agent_credentials, transfer_, request_.request_id()};
   }
 
   Result<json> back_up_snapshot() {

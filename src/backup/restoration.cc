@@ -106,16 +106,34 @@ class VolumeRestorer {
                       "the restored volume differs from the backup at or after offset {}", offset);
   }
 
-  // The header of a pack that is used as a whole tells whether the volume has its content.
+  // Whether the volume already has the parts of `pack` that the backup uses.
   Result<bool> check_restored_pack(const std::string& key, const Pack& pack, TransferPhase& phase) {
-    if (pack.count_used_bytes() != pack.size) return false;
     BULKHEAD_ASSIGN_OR_RETURN(written, volume_.list_changes(0, pack.extents.back().range));
     if (written.data_ranges.empty()) return false;
-    phase.wait_for_rate_limit(pack.size);
+    phase.wait_for_rate_limit(pack.count_used_bytes());
     BULKHEAD_ASSIGN_OR_RETURN(content, volume_.read_ranges(pack.list_ranges()));
+    const std::string header = make_object_header(key, content);
+    BULKHEAD_ASSIGN_OR_RETURN(is_equal, content.size() == pack.size
+                                            ? check_pack_header(key, header)
+                                            : check_pack_blocks(key, pack, content));
+    if (is_equal) add_to_checksum(pack, header);
+    return is_equal;
+  }
+
+  Result<bool> check_pack_header(const std::string& key, const std::string& expected_header) {
     BULKHEAD_ASSIGN_OR_RETURN(header, series_.read_header(key));
-    if (header != make_object_header(key, content)) return false;
-    add_to_checksum(pack, header);
+    return header == expected_header;
+  }
+
+  Result<bool> check_pack_blocks(const std::string& key, const Pack& pack,
+                                 std::string_view used_content) {
+    BULKHEAD_ASSIGN_OR_RETURN(trailer, series_.read_trailer(key, pack));
+    for (const PackExtent& extent : pack.extents) {
+      if (!matches_pack_trailer(key, trailer, extent.pack_offset,
+                                used_content.substr(0, extent.range.length)))
+        return false;
+      used_content.remove_prefix(extent.range.length);
+    }
     return true;
   }
 

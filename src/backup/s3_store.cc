@@ -41,7 +41,7 @@ struct S3Request {
   std::string query;
   std::string_view body;
   std::size_t max_reply_size = kMaxXmlReplySize;
-  bool is_ranged = false;
+  std::string range;  // As in the Range header, without the unit. Empty for the whole object.
 };
 
 struct S3Reply {
@@ -91,12 +91,14 @@ class S3Store final : public ObjectStore {
   }
 
   Result<std::string> get_object(const std::string& key, std::size_t max_size) override {
-    Result<std::string> content = send_with_retries(
-        {.key = location_.path + key, .max_reply_size = max_size, .is_ranged = true});
-    // Some stores answer 403 for a missing key unless the caller may list the whole bucket.
-    if (absl::IsPermissionDenied(content.status()) && !is_listed(key).value_or(true))
-      return absl::NotFoundError(content.status().message());
+    Result<std::string> content = get_range(key, fmt::format("0-{}", max_size - 1), max_size);
     if (content.ok()) content->resize(std::min(content->size(), max_size));
+    return content;
+  }
+
+  Result<std::string> get_object_suffix(const std::string& key, std::size_t max_size) override {
+    Result<std::string> content = get_range(key, fmt::format("-{}", max_size), max_size);
+    if (content.ok()) content->erase(0, content->size() - std::min(content->size(), max_size));
     return content;
   }
 
@@ -120,6 +122,16 @@ class S3Store final : public ObjectStore {
   }
 
  private:
+  // A store that ignores `range` returns the whole object.
+  Result<std::string> get_range(const std::string& key, std::string range, std::size_t max_size) {
+    Result<std::string> content = send_with_retries(
+        {.key = location_.path + key, .max_reply_size = max_size, .range = std::move(range)});
+    // Some stores answer 403 for a missing key unless the caller may list the whole bucket.
+    if (absl::IsPermissionDenied(content.status()) && !is_listed(key).value_or(true))
+      return absl::NotFoundError(content.status().message());
+    return content;
+  }
+
   // Every request is idempotent.
   Result<std::string> send_with_retries(const S3Request& request) {
     const Time start = std::chrono::steady_clock::now();
@@ -164,10 +176,7 @@ class S3Store final : public ObjectStore {
       header_list.reset(curl_slist_append(header_list.release(), header.c_str()));
       BULKHEAD_CHECK(header_list != nullptr);
     }
-    if (request.is_ranged) {
-      curl_easy_setopt(handle, CURLOPT_RANGE,
-                       fmt::format("0-{}", request.max_reply_size - 1).c_str());
-    }
+    if (!request.range.empty()) curl_easy_setopt(handle, CURLOPT_RANGE, request.range.c_str());
     S3Reply reply{.max_size = std::max(request.max_reply_size, kMaxXmlReplySize)};
     std::array<char, CURL_ERROR_SIZE> error_detail{};
     set_common_options(handle);

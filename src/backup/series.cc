@@ -19,6 +19,9 @@ std::string get_tenant_directory(const std::string& tenant) {
   return fmt::format("{}{}/", kTenantPrefix, tenant);
 }
 
+// The backup's suffix in the name of a manifest or a request.
+std::string get_name_suffix(const std::string& name) { return name.substr(0, name.find('.')); }
+
 }  // namespace
 
 // A tombstone is written before the manifests are removed, so this order misses no backup.
@@ -27,7 +30,7 @@ Result<std::map<std::string, BackupState>> Series::list_states() const {
   BULKHEAD_ASSIGN_OR_RETURN(tombstones, store_->list_directory(get_store_key(name_ + "/deleted/")));
   std::map<std::string, BackupState> states;
   for (const std::string& name : names) {
-    const std::string suffix = name.substr(0, name.find('.'));
+    const std::string suffix = get_name_suffix(name);
     if (!is_backup_suffix(suffix)) continue;
     for (const Stage stage : kManifestStages) {
       if (!get_record_key(suffix, stage).ends_with(name)) continue;
@@ -49,6 +52,32 @@ Result<bool> Series::has_tombstone(const std::string& suffix) const {
 Status Series::write_tombstone(const std::string& suffix) const {
   return write_object(get_record_key(suffix, Stage::kDeleted), "").status();
 }
+
+Status Series::write_request(const std::string& request_name, const std::string& suffix) const {
+  return write_object(fmt::format("{}{}.{}", get_request_directory(), suffix, request_name), "")
+      .status();
+}
+
+Result<std::set<std::string>> Series::list_request_suffixes(const std::string& request_name) const {
+  BULKHEAD_ASSIGN_OR_RETURN(names, store_->list_directory(get_store_key(get_request_directory())));
+  std::set<std::string> suffixes;
+  for (const std::string& name : names) {
+    if (name.ends_with('.' + request_name)) suffixes.insert(get_name_suffix(name));
+  }
+  return suffixes;
+}
+
+Status Series::remove_requests(
+    absl::FunctionRef<bool(const std::string&)> is_selected_suffix) const {
+  BULKHEAD_ASSIGN_OR_RETURN(names, store_->list_directory(get_store_key(get_request_directory())));
+  for (const std::string& name : names) {
+    if (is_selected_suffix(get_name_suffix(name)))
+      BULKHEAD_RETURN_IF_ERROR(remove_object(get_request_directory() + name));
+  }
+  return {};
+}
+
+std::string Series::get_request_directory() const { return name_ + "/requests/"; }
 
 std::string Series::get_record_key(const std::string& suffix, Stage stage) const {
   if (stage == Stage::kDeleted) return fmt::format("{}/deleted/{}", name_, suffix);
@@ -83,6 +112,10 @@ Result<std::string> Series::read_header(const std::string& key) const {
   return store_->get_object(get_store_key(key), kObjectHeaderSize);
 }
 
+Result<std::string> Series::read_trailer(const std::string& key, const Pack& pack) const {
+  return store_->get_object_suffix(get_store_key(key), get_pack_trailer_size(pack.size));
+}
+
 Result<std::pair<std::string, std::string>> Series::read_object(
     const std::string& key, std::size_t max_content_size) const {
   BULKHEAD_ASSIGN_OR_RETURN(
@@ -92,7 +125,15 @@ Result<std::pair<std::string, std::string>> Series::read_object(
 }
 
 Result<std::uint64_t> Series::write_object(const std::string& key, std::string_view content) const {
-  const std::string object = encode_object(key, content);
+  return put_encoded_object(key, encode_object(key, content));
+}
+
+Result<std::uint64_t> Series::write_pack(const std::string& key, std::string_view content) const {
+  return put_encoded_object(key, encode_pack(key, content));
+}
+
+Result<std::uint64_t> Series::put_encoded_object(const std::string& key,
+                                                 const std::string& object) const {
   BULKHEAD_RETURN_IF_ERROR(store_->put_object(get_store_key(key), object));
   return object.size();
 }

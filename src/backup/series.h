@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
+#include <set>
 #include <string>
 
 #include "backup/manifest.h"
@@ -40,6 +43,14 @@ class Series {
   [[nodiscard]] Result<std::map<std::string, BackupState>> list_states() const;
   [[nodiscard]] Result<bool> has_tombstone(const std::string& suffix) const;
   [[nodiscard]] Status write_tombstone(const std::string& suffix) const;
+  // Records that the call `request_name` makes or continues the backup `suffix`.
+  [[nodiscard]] Status write_request(const std::string& request_name,
+                                     const std::string& suffix) const;
+  // The suffixes that write_request() has recorded for `request_name`.
+  [[nodiscard]] Result<std::set<std::string>> list_request_suffixes(
+      const std::string& request_name) const;
+  [[nodiscard]] Status remove_requests(
+      absl::FunctionRef<bool(const std::string&)> is_selected_suffix) const;
 
   [[nodiscard]] std::string get_record_key(const std::string& suffix, Stage stage) const;
   [[nodiscard]] std::string get_data_directory(const std::string& owner) const;
@@ -51,10 +62,13 @@ class Series {
   [[nodiscard]] Result<RegionIndex> read_index(const pb::BackupManifest::Region& region,
                                                ByteRange range) const;
   [[nodiscard]] Result<std::string> read_header(const std::string& key) const;
+  [[nodiscard]] Result<std::string> read_trailer(const std::string& key, const Pack& pack) const;
   // The results are the header and the content.
   [[nodiscard]] Result<std::pair<std::string, std::string>> read_object(
       const std::string& key, std::size_t max_content_size) const;
-  // Returns the stored size.
+  // Both return the stored size.
+  [[nodiscard]] Result<std::uint64_t> write_pack(const std::string& key,
+                                                 std::string_view content) const;
   [[nodiscard]] Result<std::uint64_t> write_object(const std::string& key,
                                                    std::string_view content) const;
   [[nodiscard]] Status remove_object(const std::string& key) const;
@@ -63,6 +77,9 @@ class Series {
   [[nodiscard]] Result<std::vector<std::string>> list_owners() const;
 
  private:
+  [[nodiscard]] Result<std::uint64_t> put_encoded_object(const std::string& key,
+                                                         const std::string& object) const;
+  [[nodiscard]] std::string get_request_directory() const;
   [[nodiscard]] std::string get_store_key(const std::string& key) const;
 
   ObjectStore* store_;

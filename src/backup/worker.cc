@@ -14,7 +14,7 @@
 namespace bulkhead::backup {
 namespace {
 
-constexpr int kWorkerNiceness = 10;
+constexpr int kWorkerNiceness = 19;
 constexpr std::size_t kWorkerThreadCount = 8;
 constexpr RetryLimits kWorkerRetryLimits{.timeout = std::chrono::minutes(2), .retry_count = 100};
 

@@ -285,6 +285,9 @@ Status apply_request(pb::VolumeRecord& record, const pb::ControllerRequest& requ
 std::uint64_t compute_body_digest(pb::ControllerRequest request) {
   // A repetition may come through an API instance of another release.
   if (request.has_attach_volume()) request.mutable_attach_volume()->clear_supports_segments();
+  // A repeated restore attaches with a new agent id.
+  if (request.detach_volume().completes_restore())
+    request.mutable_detach_volume()->clear_agent_id();
   const auto* field = pb::ControllerRequest::descriptor()->FindFieldByNumber(request.body_case());
   return compute_fingerprint(
       pb::ControllerRequest::GetReflection()->GetMessage(request, field).SerializeAsString());

@@ -13,9 +13,11 @@ import pytest
 
 from harness import KIB, MIB, Cli, connect_nbd, generate_data, read_range, wait_until, write_range
 from harness.api import Api
+from harness.cli import BINARY_DIRECTORY
 from harness.s3_server import BUCKET, REGION
 
 PACK_SIZE = 4 * MIB
+RELEASED_PROGRAM = BINARY_DIRECTORY.parent / "releases" / "9ba5358" / "bulkhead"
 
 
 class Store:
@@ -530,3 +532,29 @@ def test_restore_ignores_the_zones_default_layout(cluster, directory_store):
     cluster.cli.run("layout", "set", "--zone", "a", "--segment-size", "2MiB", "--above", "4MiB")
     cluster.cli.run(*make_restore_command(backup, directory_store, "restored"))
     assert cluster.get_volume("restored")["segment_size_bytes"] == 0
+
+
+def test_resumed_restore_of_an_incremental_downloads_nothing_that_the_volume_has(
+    shared_cluster, volume_name, store
+):
+    size = 24 * MIB
+    source = Source(shared_cluster, volume_name, size)
+    source.write(generate_data(size))
+    source.back_up("one", store)
+    for offset in range(0, size, MIB):  # No pack of the first backup is still used as a whole.
+        source.write(generate_data(4 * KIB, 1), offset)
+    backup = source.back_up("two", store)
+    restore = make_restore_command(backup, store, backup["id"])
+    with start_command(source.cli, *restore, "--rate-limit", "3MiB/s") as process:
+        wait_for_progress(process, "verifying")
+    volume = check_restore(source.cli, backup, store, "a")
+    assert (volume["is_resumed"], volume["downloaded_bytes"]) == (True, 0)
+
+
+@pytest.mark.skipif(not RELEASED_PROGRAM.exists(), reason="needs `make build-releases`")
+def test_previous_release_verifies_a_new_backup(shared_cluster, volume_name, directory_store):
+    source = Source(shared_cluster, volume_name, PACK_SIZE + MIB)
+    source.write(os.urandom(PACK_SIZE + 4 * KIB))  # Incompressible packs are the largest.
+    backup = source.back_up("one", directory_store)
+    subprocess.run([RELEASED_PROGRAM, "backup", "verify", backup["id"], "--from",
+                    directory_store.url, "--offline"], check=True, timeout=60)

@@ -65,6 +65,17 @@ TEST_F(BackupJobsTest, ForgetsOnlyTheOldestEndedJobs) {
   EXPECT_EQ(count_workers(), 0);
 }
 
+TEST_F(BackupJobsTest, FailedJobsOfOneTenantDisplaceNoResultOfAnother) {
+  const BackupCall call = make_call(pb::BackupRequest::VERIFY, "acme");
+  const std::string id = jobs_.start_job(call).value()->id;
+  jobs_.end_job(id, "{}");
+  for (std::size_t count = 0; count < BackupJobs::kMaxEndedJobCount; ++count) {
+    jobs_.add_failed_job(make_call(pb::BackupRequest::CREATE, "other"),
+                         absl::NotFoundError("snapshot"));
+  }
+  EXPECT_TRUE(jobs_.find_job(call.claims, id).ok());
+}
+
 TEST_F(BackupJobsTest, JoinsARunningJobOnlyForTheSameSnapshot) {
   BackupCall call = make_call(pb::BackupRequest::CREATE, "acme");
   call.request.set_snapshot_name("latest");

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "backup/deletion.h"
+#include "backup/object_codec.h"
 #include "tests/unit/backup/fakes.h"
 
 namespace bulkhead::backup {
@@ -75,6 +76,43 @@ TEST_F(BackupTest, InterruptedRestoreDownloadsOnlyTheMissingPacks) {
   device.image.replace(0, 30, 30, 'a')[1] = 0;
   EXPECT_EQ(restore_backup(backup, device, true, kSerialTransfer).value(), 4 * kTestPackSize);
   EXPECT_EQ(device.image, snapshots_[1]);
+}
+
+TEST_F(BackupTest, InterruptedRestoreChecksPartlyUsedPacksWithoutTheirData) {
+  create_complete_backup(1);
+  snapshots_[2] = snapshots_[1];
+  for (std::size_t index = 1; index < 40; index += 4) snapshots_[2][index] = 'b';
+  const Backup backup = create_complete_backup(2);
+  MemoryDevice device(snapshots_[2]);
+  EXPECT_EQ(restore_backup(backup, device, true, kSerialTransfer).value(), 0);
+  device.image[6] = 0;
+  EXPECT_EQ(restore_backup(backup, device, true, kSerialTransfer).value(), kTestPackSize);
+  EXPECT_EQ(device.image, snapshots_[2]);
+
+  // Earlier releases wrote no trailers.
+  for (auto& [key, object] : objects_) {
+    if (key.ends_with(".pack") && key.find(backup.suffix) == key.npos)
+      object.resize(object.size() - get_pack_trailer_size(kTestPackSize));
+  }
+  EXPECT_EQ(restore_backup(backup, device, true, kSerialTransfer).value(), 10 * kTestPackSize);
+  EXPECT_EQ(device.image, snapshots_[2]);
+}
+
+TEST_F(BackupTest, RequestReturnsItsBackupOnlyForTheSameSnapshotAndUntilItIsDeleted) {
+  const auto create = [&](std::uint64_t snapshot_id) {
+    CreateOptions options = make_create_options(snapshots_, snapshot_id);
+    options.request_id = "request";
+    MemoryDevice device(snapshots_[snapshot_id], &snapshots_);
+    return create_backup(store_, device, options, kSerialTransfer).value().backup;
+  };
+  const Backup first = create(1);
+  EXPECT_EQ(create(1).suffix, first.suffix);
+  snapshots_[2] = Image(40, 'b');
+  EXPECT_EQ(restore_image(create(2)).value(), snapshots_[2]);
+  EXPECT_EQ(delete_backup(first.series, first.suffix, 1), Status());
+  for (const auto& [key, object] : objects_)
+    EXPECT_EQ(key.find("/requests/" + first.suffix), key.npos);
+  EXPECT_EQ(restore_image(create(1)).value(), snapshots_[1]);
 }
 
 TEST_F(BackupTest, RestoreDetectsALostWriteAndAStrayBlock) {

@@ -205,5 +205,31 @@ TEST(ConcurrencyTest, PausedProcessMissesNoReference) {
   }
 }
 
+TEST(ConcurrentRepetitionTest, CreatesWithOneRequestIdShareOneBackup) {
+  const Snapshots snapshots{{1, Image(20, 'a')}};
+  CreateOptions options = make_create_options(snapshots, 1);
+  options.request_id = "request";
+  for (int seed = 0; seed < kScheduleCount; ++seed) {
+    MemoryStore::Objects objects;
+    std::set<std::string> suffixes;
+    const auto create = [&](ObjectStore& store) {
+      MemoryDevice device(snapshots.at(1), &snapshots);
+      const Result<CreateResult> result = create_backup(store, device, options, kSerialTransfer);
+      EXPECT_TRUE(result.ok() || absl::IsCancelled(result.status())) << result.status();
+      if (result.ok()) suffixes.insert(result->backup.suffix);
+    };
+    std::mt19937 random(seed);
+    std::list<SteppedProcess> processes;
+    for (int count = 0; count < 3; ++count) processes.emplace_back(objects, create);
+    for (int step = 0; !processes.empty(); ++step) {
+      if (step == seed % 50 && processes.size() == 3) processes.front().kill();
+      const auto process =
+          std::next(processes.begin(), static_cast<int>(random() % processes.size()));
+      if (process->advance(static_cast<int>(random() % 4))) processes.erase(process);
+    }
+    EXPECT_EQ(suffixes.size(), 1) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace bulkhead::backup

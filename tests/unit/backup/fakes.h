@@ -42,6 +42,11 @@ class MemoryStore final : public ObjectStore {
     return objects_[key].substr(0, max_size);
   }
 
+  Result<std::string> get_object_suffix(const std::string& key, std::size_t max_size) override {
+    BULKHEAD_ASSIGN_OR_RETURN(content, get_object(key, std::string::npos));
+    return content.substr(content.size() - std::min(content.size(), max_size));
+  }
+
   Status remove_object(const std::string& key) override {
     BULKHEAD_RETURN_IF_ERROR(before_call());
     objects_.erase(key);
