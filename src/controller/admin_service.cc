@@ -62,7 +62,7 @@ AdminService::AdminService(Runtime& runtime, Network& network, LeaderOptions pla
       zone_(zone),
       nodes_(nodes),
       configs_(configs),
-      purger_(runtime, network, placement, zone, configs),
+      purger_(runtime, network, placement, zone, nodes, configs),
       space_(runtime, network, std::move(placement), zone, purger_),
       operations_(runtime, zone, nodes, configs, hints_, purger_),
       segments_(runtime, zone, configs, operations_) {}
@@ -352,8 +352,11 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
     return reply_after_confirmation(call, status);
   }
   Reservation growth;
-  if (request.has_undelete_volume())
+  if (request.has_undelete_volume()) {
     growth = {1, get_charged_size(current, get_volume_size(current))};
+    for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, current))
+      growth.size_bytes += zone_.snapshot_usages.get_pair_usage(*pair).held_bytes();
+  }
   for (const SpacePlanner::Growth& pair : space_.list_growth(**planned)) {
     // A late server may hold a segment that a blank one would hide.
     if (pair.previous_size_bytes == 0 && zone_.may_lack_volumes()) {
@@ -372,6 +375,8 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
       return refuse_growth(call, status);
     }
   }
+  if (is_new_snapshot && purger_.make_room_for_snapshot(current))
+    return wait_for_snapshot_space(call);
   if (!space_.is_sufficient(plan, **planned)) {
     return space_.request_plan(**planned, get_wait_timeout(*call),
                                [this, call](const Result<SpacePlanner::Plan>& new_plan) {
@@ -393,6 +398,16 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
         complete_change(call, id, true);
         if (new_name) release_name(*new_name);
       });
+}
+
+void AdminService::wait_for_snapshot_space(const AdminCallPointer& call) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+  if (call->get_remaining_time() > 4 * kPollInterval) {
+    runtime_.schedule(kPollInterval, scope_.wrap([this, call] { change_volume(call); }));
+    return;
+  }
+  call->send_reply(
+      absl::UnavailableError("deleted volumes are being purged for the snapshot: retry"));
 }
 
 // The limits of a resize apply even if it fails. They do not change the revision of a call that is

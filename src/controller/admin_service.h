@@ -47,6 +47,7 @@ class AdminService {
   // Commits a volume's record, and calls back once its segments' records have followed it.
   void refuse_growth(const AdminCallPointer& call, const Status& error);
   void commit_volume(pb::VolumeRecord record, RecordWriter::Priority priority, Callback on_done);
+  void wait_for_snapshot_space(const AdminCallPointer& call);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
   // Replies with the error unless the volume's record would outlive a loss of etcd.
   void wait_until_stored(const AdminCallPointer& call, VolumeId id, const char* action,
@@ -90,8 +91,8 @@ class AdminService {
   HintManager hints_{runtime_, zone_, nodes_, configs_};
   OperationReconciler operations_;
   SegmentReconciler segments_;
-  SnapshotReconciler snapshots_{runtime_, zone_, nodes_, configs_,
-                                [this] { return draw_secret(); }};
+  SnapshotReconciler snapshots_{runtime_, zone_,   nodes_,
+                                configs_, purger_, [this] { return draw_secret(); }};
   // For each name that a create, rename or undelete is taking, the later changes that address it.
   std::map<VolumeName, std::vector<AdminCallPointer>> claimed_names_;
   // The name that each create under way has claimed, by the fingerprint of its idempotency key.
@@ -99,6 +100,7 @@ class AdminService {
   std::map<std::string, Reservation> reservations_;
   RecordWriteLimiter write_limiter_;
   bool is_storing_default_layout_ = false;
+  CallbackScope scope_;
 };
 
 }  // namespace bulkhead

@@ -21,6 +21,10 @@ constexpr Duration kRecentCloneInterval = std::chrono::minutes(1);
 constexpr Duration kOriginRefreshInterval = std::chrono::seconds(5);
 constexpr Duration kOriginPlacementTimeout = std::chrono::seconds(2);
 constexpr Duration kCloneWaiterPollInterval = std::chrono::milliseconds(50);
+// A waiting create holds one of the API's slots for the zone, of which there are at least 8. So
+// only this many wait for a fetch until their timeout, and the others only for the time below.
+constexpr std::size_t kMaxLongWaitCount = 4;
+constexpr Duration kShortCloneWait = std::chrono::milliseconds(200);
 // Leaves time for an error to reach the caller before its own timeout.
 constexpr Duration kCloneReplyMargin = std::chrono::milliseconds(200);
 
@@ -41,14 +45,13 @@ void ClonePlanner::request_plan(const AdminCallPointer& call, std::vector<CloneS
     return index < shared->size() ? &(*shared)[index] : nullptr;
   };
   SpacePlanner::Strategy strategy;
-  strategy.place_pairs = [this, call, record, find_source](Duration remaining_time,
-                                                           SpacePlanner::PlanCallback on_placed) {
-    const auto place_pair = [&](const Growth& growth, SpacePlanner::GrowthCallback on_pair_placed) {
-      if (const CloneSource* source = find_source(growth))
-        return add_waiter(*source, {call, record, growth, std::move(on_pair_placed)});
-      space_.place_pair(*record, growth, remaining_time, std::move(on_pair_placed));
-    };
-    SpacePlanner::collect_plan(space_.list_growth(*record), place_pair, std::move(on_placed));
+  strategy.is_clone = true;
+  strategy.place_pair = [this, call, record, find_source](const Growth& growth,
+                                                          Duration remaining_time,
+                                                          SpacePlanner::GrowthCallback on_placed) {
+    if (const CloneSource* source = find_source(growth))
+      return add_waiter(*source, {call, record, growth, std::move(on_placed), runtime_.get_time()});
+    space_.place_pair(*record, growth, remaining_time, std::move(on_placed));
   };
   strategy.select_space = [this, record, find_source](PurgeSelector& selector,
                                                       const Growth& growth) {
@@ -125,7 +128,9 @@ void ClonePlanner::refuse_expired_waiters(Origin& origin) {
   if (!find_fetch_start(origin)) return;
   std::vector<SpacePlanner::GrowthCallback> completions;
   for (Waiter& waiter : std::exchange(origin.waiters, {})) {
-    if (waiter.call->is_abandoned() || waiter.call->get_remaining_time() <= kCloneReplyMargin) {
+    if (waiter.call->is_abandoned() || waiter.call->get_remaining_time() <= kCloneReplyMargin ||
+        (runtime_.get_time() - waiter.added_at >= kShortCloneWait &&
+         !try_begin_long_wait(waiter))) {
       completions.push_back(std::move(waiter.on_done));
     } else {
       origin.waiters.push_back(std::move(waiter));
@@ -137,6 +142,21 @@ void ClonePlanner::refuse_expired_waiters(Origin& origin) {
         "the snapshot is being copied to further servers, within the zone's recovery budget: "
         "repeat the create until it succeeds"));
   }
+}
+
+// The waiters of one call share its token.
+bool ClonePlanner::try_begin_long_wait(Waiter& waiter) {
+  if (waiter.long_wait_token != nullptr) return true;
+  std::erase_if(long_wait_tokens_, [](const auto& token) { return token.expired(); });
+  for (const auto& token : long_wait_tokens_) {
+    if (*token.lock() != waiter.call) continue;
+    waiter.long_wait_token = token.lock();
+    return true;
+  }
+  if (long_wait_tokens_.size() == kMaxLongWaitCount) return false;
+  waiter.long_wait_token = std::make_shared<AdminCallPointer>(waiter.call);
+  long_wait_tokens_.emplace_back(waiter.long_wait_token);
+  return true;
 }
 
 void ClonePlanner::update_staged_nodes(Origin& origin) {

@@ -31,6 +31,8 @@ class ClonePlanner {
     std::shared_ptr<const pb::VolumeRecord> clone;
     Growth growth;
     SpacePlanner::GrowthCallback on_done;
+    Time added_at;
+    std::shared_ptr<AdminCallPointer> long_wait_token = nullptr;
   };
   struct Holder {
     NodeId node_id;
@@ -69,6 +71,7 @@ class ClonePlanner {
                     int replica_count) const;
   void advance_origin(Origin& origin);
   void refuse_expired_waiters(Origin& origin);
+  bool try_begin_long_wait(Waiter& waiter);
   void update_staged_nodes(Origin& origin);
   void send_origin_requests(Origin& origin, const std::vector<Holder>& holders);
   void request_new_holders(Origin& origin, const std::vector<Holder>& holders);
@@ -93,6 +96,7 @@ class ClonePlanner {
   NodeService& nodes_;
   SpacePlanner& space_;
   std::map<std::uint64_t, Origin> origins_;  // By cut id.
+  std::vector<std::weak_ptr<AdminCallPointer>> long_wait_tokens_;
 };
 
 }  // namespace bulkhead

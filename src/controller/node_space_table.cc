@@ -66,6 +66,14 @@ NodeSpaceTable::NodeSpace NodeSpaceTable::get_node_space(NodeId node_id) const {
           .lacking_bytes = report.lacking_bytes()};
 }
 
+std::vector<VolumeId> NodeSpaceTable::list_blocked_fetches(NodeId node_id) const {
+  std::vector<VolumeId> ids;
+  const auto entry = nodes_.find(node_id);
+  if (entry == nodes_.end() || !entry->second.report) return ids;
+  for (const std::uint64_t id : entry->second.report->blocked_fetch_ids()) ids.emplace_back(id);
+  return ids;
+}
+
 std::uint64_t NodeSpaceTable::get_releasable_bytes(const pb::VolumeRecord& pair,
                                                    NodeId node_id) const {
   const auto entry = members_.find({VolumeId(pair.volume_id()), node_id});

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
+#include <vector>
 
 #include "controller/volume_table.h"
 
@@ -29,6 +30,8 @@ class NodeSpaceTable {
   void update_pair(VolumeId id);
 
   [[nodiscard]] NodeSpace get_node_space(NodeId node_id) const;
+  // Some of the node's members that lack the space to fetch a snapshot.
+  [[nodiscard]] std::vector<VolumeId> list_blocked_fetches(NodeId node_id) const;
   // What purging only this pair would free on its member `node_id`.
   [[nodiscard]] std::uint64_t get_releasable_bytes(const pb::VolumeRecord& pair,
                                                    NodeId node_id) const;

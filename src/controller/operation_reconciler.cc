@@ -111,6 +111,7 @@ void OperationReconciler::request_confirmation(const pb::VolumeRecord& record) {
             !member.kept_copies.contains(id);
         if (member.undersized_ids.contains(id) && !is_bug_injected("unconfirmed_resize")) {
           confirmation->undersized_server_name = member.get_member().server_name();
+          confirmation->undersized_node_ids.push_back(node_id);
           confirmation->is_awaiting_space |= member.is_awaiting_space;
         }
       }
@@ -164,11 +165,19 @@ bool OperationReconciler::is_promotion_confirmed(const Confirmation& confirmatio
 
 // A disk's other shards may not have deleted the replicas that were purged for this resize, and the
 // member then retries its allocation only after a delay. Later purges do not extend the wait.
-bool OperationReconciler::is_refusal_final(VolumeId id, const Operation& resize) {
-  ResizeRefusal& refusal = resize_refusals_[id];
-  if (refusal.operation_number != resize.number())
-    refusal = {resize.number(), purger_.get_settling_time() + kGrowthRetryTime};
-  return runtime_.get_time() >= refusal.final_at;
+bool OperationReconciler::is_refusal_final(const Confirmation& confirmation,
+                                           const Operation& resize) {
+  const Time now = runtime_.get_time();
+  ResizeRefusal& refusal = resize_refusals_[VolumeId(confirmation.record.volume_id())];
+  const bool is_first = refusal.operation_number != resize.number();
+  if (is_first) refusal = {resize.number(), now, purger_.get_settling_time() + kGrowthRetryTime};
+  for (const NodeId id : confirmation.undersized_node_ids) {
+    if (zone_.nodes.get_node(id).record.description().pool_node_ids_size() > 1 &&
+        (is_first || !purger_.has_applied_purges(id, refusal.first_refused_at))) {
+      refusal.final_at = std::max(refusal.final_at, now + kGrowthRetryTime);
+    }
+  }
+  return now >= refusal.final_at;
 }
 
 void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {
@@ -198,7 +207,7 @@ void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {
     if (kind != Operation::kResize || current.epoch() != confirmation.record.epoch()) continue;
     if (confirmation.is_awaiting_space) continue;
     if (!confirmation.undersized_server_name.empty()) {
-      if (!is_refusal_final(id, operation)) continue;
+      if (!is_refusal_final(confirmation, operation)) continue;
       resize_outcome = make_error(
           StatusCode::kResourceExhausted,
           "server {} has no space to grow volume {} to {}, so it keeps {}: choose a smaller size "

@@ -42,9 +42,11 @@ class OperationReconciler {
     bool is_primary_trusted = false;
     bool is_awaiting_space = false;  // A later confirmation decides on a resize.
     std::string undersized_server_name;
+    std::vector<NodeId> undersized_node_ids;
   };
   struct ResizeRefusal {
     std::optional<std::uint64_t> operation_number;
+    Time first_refused_at;
     Time final_at;
   };
   struct Waiter {
@@ -59,7 +61,7 @@ class OperationReconciler {
   void store_fence_hint(const std::shared_ptr<Confirmation>& confirmation);
   [[nodiscard]] bool is_fence_durable(const Confirmation& confirmation) const;
   [[nodiscard]] bool is_promotion_confirmed(const Confirmation& confirmation) const;
-  bool is_refusal_final(VolumeId id, const pb::VolumeOperation& resize);
+  bool is_refusal_final(const Confirmation& confirmation, const pb::VolumeOperation& resize);
   void commit_outcomes(const Confirmation& confirmation);
   // Completes the waiters whose operation has ended or is blocked.
   void notify_waiters(VolumeId id, const Status& resize_outcome = {});

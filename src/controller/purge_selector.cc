@@ -14,6 +14,14 @@ PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<std::string>&
   }
 }
 
+PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<NodeId>& node_ids)
+    : zone_(&zone) {
+  for (const NodeId id : node_ids) {
+    const NodeState* node = zone.nodes.find(id);
+    if (node != nullptr && node->is_up() && !disk_indexes_.contains(id)) add_disk(*node, false);
+  }
+}
+
 void PurgeSelector::add_disk(const NodeState& node, bool takes_replicas) {
   const pb::NodeDescription& description = node.record.description();
   Disk& disk = disks_.emplace_back(Disk{list_pool_ids(node.get_id(), description),
@@ -35,6 +43,7 @@ void PurgeSelector::add_disk(const NodeState& node, bool takes_replicas) {
   }
   disk.purgeable_bytes = std::max<std::int64_t>(purgeable_bytes, 0);
   const std::uint64_t capacity = disk.node_ids.size() * description.capacity_bytes();
+  disk.capacity_bytes = capacity;
   if (takes_replicas) capacity_bytes_ += capacity;
   set_free_bytes(disk, capacity - std::min(capacity, reserved_bytes));
 }
@@ -105,8 +114,11 @@ void PurgeSelector::limit_free_space(const pb::RecoveryStatus& status, bool coun
 
 bool PurgeSelector::add_replicas(int count, std::uint64_t size_bytes,
                                  std::set<std::string_view> used_racks) {
-  for (; count > 0; --count) {
-    if (!add_replica(size_bytes, used_racks, [](NodeId) { return true; })) return false;
+  member_ids_.clear();
+  for (int index = 0; index < count; ++index) {
+    const Disk* disk = add_replica(size_bytes, used_racks, [](NodeId) { return true; });
+    if (disk == nullptr) return false;
+    if (index < 2) std::ranges::copy(disk->node_ids, std::back_inserter(member_ids_));
   }
   return true;
 }
@@ -119,7 +131,7 @@ bool PurgeSelector::add_copy(VolumeId pair_id, std::uint64_t size_bytes,
     return node != nullptr && !node->kept_copies.contains(pair_id);
   };
   std::set<std::string_view> used_racks = source_racks;
-  return add_replica(size_bytes, used_racks, keeps_no_copy) ||
+  return add_replica(size_bytes, used_racks, keeps_no_copy) != nullptr ||
          add_replicas(1, size_bytes, source_racks);
 }
 
@@ -145,7 +157,7 @@ bool PurgeSelector::add_clone(int replica_count, std::uint64_t size_bytes,
     PurgeSelector trial = *this;
     std::set<std::string_view> used_racks;
     for (int index = 0; index < 2; ++index) {
-      if (!trial.add_replica(member_bytes, used_racks, is_allowed)) return false;
+      if (trial.add_replica(member_bytes, used_racks, is_allowed) == nullptr) return false;
     }
     if (!trial.add_replicas(replica_count - 2, size_bytes, used_racks)) return false;
     *this = std::move(trial);
@@ -167,13 +179,14 @@ bool PurgeSelector::grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t adde
       continue;
     }
     used_racks.erase(disk->rack);
-    if (!add_replica(size_bytes, used_racks, [](NodeId) { return true; })) return false;
+    if (add_replica(size_bytes, used_racks, [](NodeId) { return true; }) == nullptr) return false;
   }
   return true;
 }
 
-bool PurgeSelector::add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
-                                absl::FunctionRef<bool(NodeId)> is_allowed) {
+const PurgeSelector::Disk* PurgeSelector::add_replica(std::uint64_t size_bytes,
+                                                      std::set<std::string_view>& used_racks,
+                                                      absl::FunctionRef<bool(NodeId)> is_allowed) {
   Disk* best = nullptr;
   for (Disk& disk : disks_) {
     if (disk.free_bytes + disk.purgeable_bytes >= size_bytes &&
@@ -182,9 +195,9 @@ bool PurgeSelector::add_replica(std::uint64_t size_bytes, std::set<std::string_v
       best = &disk;
     }
   }
-  if (best == nullptr || !grow_replica(*best, size_bytes)) return false;
+  if (best == nullptr || !grow_replica(*best, size_bytes)) return nullptr;
   used_racks.insert(best->rack);
-  return true;
+  return best;
 }
 
 bool PurgeSelector::grow_replica(Disk& disk, std::uint64_t added_bytes) {
@@ -200,6 +213,14 @@ bool PurgeSelector::release_bytes(NodeId node_id, std::uint64_t byte_count) {
   const std::uint64_t missing_bytes = byte_count - std::min(byte_count, disk->purged_bytes);
   return missing_bytes <= disk->purgeable_bytes &&
          select_on_disk(*disk, disk->free_bytes + missing_bytes);
+}
+
+bool PurgeSelector::keep_free(NodeId node_id, std::uint64_t percent, std::uint64_t byte_count) {
+  Disk* disk = find_disk(node_id);
+  if (disk == nullptr) return false;
+  const std::uint64_t free_bytes = disk->capacity_bytes / 100 * percent + byte_count;
+  return free_bytes <= disk->free_bytes + disk->purgeable_bytes &&
+         select_on_disk(*disk, free_bytes);
 }
 
 std::uint64_t PurgeSelector::get_purgeable_bytes(NodeId node_id) const {

@@ -20,6 +20,8 @@ class PurgeSelector {
  public:
   // `excluded_servers` take no new replicas.
   PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers);
+  // Only for the disks of `node_ids`, which take no new replicas.
+  PurgeSelector(const ZoneState& zone, const std::set<NodeId>& node_ids);
 
   // The volume whose replicas the following calls add. It need not be published.
   void set_volume(const pb::VolumeRecord& volume);
@@ -50,11 +52,15 @@ class PurgeSelector {
                  std::uint64_t size_bytes);
   // Makes the selection free this much on the node's disk, whatever that has free already.
   bool release_bytes(NodeId node_id, std::uint64_t byte_count);
+  // Leaves `byte_count` bytes, and `percent` of its capacity besides, free on the node's disk.
+  bool keep_free(NodeId node_id, std::uint64_t percent, std::uint64_t byte_count = 0);
   // What all purges together, selected or not, would free on the node's disk.
   [[nodiscard]] std::uint64_t get_purgeable_bytes(NodeId node_id) const;
   // Leaves `share` of the zone's capacity free, and `demand_bytes` besides.
   bool keep_reserve(double share, std::uint64_t demand_bytes);
 
+  // The nodes of the two disks that the last add_replicas() has chosen first.
+  [[nodiscard]] const std::vector<NodeId>& get_member_ids() const { return member_ids_; }
   [[nodiscard]] const std::set<VolumeId>& get_selected_ids() const { return selected_ids_; }
 
  private:
@@ -65,6 +71,7 @@ class PurgeSelector {
     std::string_view rack;
     bool takes_replicas = false;
     bool is_reported = true;
+    std::uint64_t capacity_bytes = 0;
     std::uint64_t free_bytes = 0;
     std::uint64_t purgeable_bytes = 0;
     std::uint64_t shared_bytes = 0;      // Of those, what is freed only by the last purge.
@@ -84,8 +91,9 @@ class PurgeSelector {
   void add_disk(const NodeState& node, bool takes_replicas);
   Disk* find_disk(NodeId node_id);
   void set_free_bytes(Disk& disk, std::uint64_t byte_count);
-  bool add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
-                   absl::FunctionRef<bool(NodeId)> is_allowed);
+  // Returns the chosen disk, or null.
+  const Disk* add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
+                          absl::FunctionRef<bool(NodeId)> is_allowed);
   bool grow_replica(Disk& disk, std::uint64_t added_bytes);
   bool select_on_disk(Disk& disk, std::uint64_t free_bytes);
   // Passes over the volumes that free nothing on a disk for which `is_lacking` holds.
@@ -108,6 +116,7 @@ class PurgeSelector {
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t free_bytes_ = 0;
   std::set<VolumeId> selected_ids_;
+  std::vector<NodeId> member_ids_;
 };
 
 }  // namespace bulkhead

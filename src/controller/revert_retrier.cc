@@ -14,8 +14,9 @@ constexpr int kMaxRevertRetryDoublingCount = 16;
 
 }  // namespace
 
-RevertRetrier::RevertRetrier(Runtime& runtime, ZoneState& zone, ConfigManager& configs)
-    : runtime_(runtime), zone_(zone), configs_(configs) {
+RevertRetrier::RevertRetrier(Runtime& runtime, ZoneState& zone, ConfigManager& configs,
+                             VolumePurger& purger)
+    : runtime_(runtime), zone_(zone), configs_(configs), purger_(purger) {
   configs.add_observer(scope_.wrap(std::bind_front(&RevertRetrier::update_volume, this)));
   for (const VolumeId id : zone.volumes.get_operation_ids()) update_volume(*zone.volumes.find(id));
 }
@@ -23,6 +24,16 @@ RevertRetrier::RevertRetrier(Runtime& runtime, ZoneState& zone, ConfigManager& c
 void RevertRetrier::set_policy(VolumeId id, RefusalPolicy policy) {
   failable_ids_.erase(id);
   if (policy == RefusalPolicy::kFail) failable_ids_.insert(id);
+}
+
+RefusalPolicy RevertRetrier::decide_policy(const pb::VolumeRecord& volume,
+                                           pb::SnapshotRefusal refusal) {
+  if (refusal == pb::SNAPSHOT_NO_SPACE && !is_revert_refused(volume) &&
+      purger_.make_room_for_revert(volume)) {
+    return RefusalPolicy::kRetry;
+  }
+  return failable_ids_.contains(VolumeId(volume.volume_id())) ? RefusalPolicy::kFail
+                                                              : RefusalPolicy::kRetry;
 }
 
 void RevertRetrier::update_volume(const pb::VolumeRecord& record) {

@@ -4,6 +4,7 @@
 
 #include "controller/config_manager.h"
 #include "controller/revert_rules.h"
+#include "controller/volume_purger.h"
 
 namespace bulkhead {
 
@@ -11,12 +12,12 @@ namespace bulkhead {
 // leader lets none fail, because its predecessor may have reported them as recorded.
 class RevertRetrier {
  public:
-  RevertRetrier(Runtime& runtime, ZoneState& zone, ConfigManager& configs);
+  RevertRetrier(Runtime& runtime, ZoneState& zone, ConfigManager& configs, VolumePurger& purger);
 
   void set_policy(VolumeId id, RefusalPolicy policy);
-  [[nodiscard]] RefusalPolicy get_policy(VolumeId id) const {
-    return failable_ids_.contains(id) ? RefusalPolicy::kFail : RefusalPolicy::kRetry;
-  }
+  // For the outcome of an attempt. Purges deleted volumes if that lets the next one succeed.
+  RefusalPolicy decide_policy(const pb::VolumeRecord& volume, pb::SnapshotRefusal refusal);
+  [[nodiscard]] bool is_awaiting_purges(VolumeId id) const { return purger_.is_making_room(id); }
 
  private:
   struct Retry {
@@ -32,6 +33,7 @@ class RevertRetrier {
   Runtime& runtime_;
   ZoneState& zone_;
   ConfigManager& configs_;
+  VolumePurger& purger_;
   absl::btree_set<VolumeId> failable_ids_;
   std::map<VolumeId, Retry> retries_;
   CallbackScope scope_;

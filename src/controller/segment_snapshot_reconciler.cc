@@ -16,8 +16,7 @@ constexpr int kMaxClientCutDoublingCount = 6;
 }  // namespace
 
 SegmentSnapshotReconciler::SegmentSnapshotReconciler(Runtime& runtime, ZoneState& zone,
-                                                     ConfigManager& configs,
-                                                     const RevertRetrier& reverts)
+                                                     ConfigManager& configs, RevertRetrier& reverts)
     : runtime_(runtime), zone_(zone), configs_(configs), reverts_(reverts) {
   configs.add_observer(scope_.wrap([this](const pb::VolumeRecord& record) {
     if (record.has_layout() && record.has_snapshots()) schedule_volume(get_owner_id(record));
@@ -47,8 +46,10 @@ void SegmentSnapshotReconciler::reconcile_volume(VolumeId id) {
     record.mutable_snapshots()->mutable_pending_label()->set_created_unix_seconds(
         std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
   }
-  if (decide_snapshot_operations(record, zone_, update_client_wait(*current),
-                                 reverts_.get_policy(id)))
+  const auto decide_policy = [&](pb::SnapshotRefusal refusal) {
+    return reverts_.decide_policy(*current, refusal);
+  };
+  if (decide_snapshot_operations(record, zone_, update_client_wait(*current), decide_policy))
     configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});
 }
 

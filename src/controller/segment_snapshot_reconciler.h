@@ -12,7 +12,7 @@ namespace bulkhead {
 class SegmentSnapshotReconciler {
  public:
   SegmentSnapshotReconciler(Runtime& runtime, ZoneState& zone, ConfigManager& configs,
-                            const RevertRetrier& reverts);
+                            RevertRetrier& reverts);
 
   // Call when a report or the record of one of the volume's segments has changed.
   void schedule_volume(VolumeId id);
@@ -36,7 +36,7 @@ class SegmentSnapshotReconciler {
   Runtime& runtime_;
   ZoneState& zone_;
   ConfigManager& configs_;
-  const RevertRetrier& reverts_;
+  RevertRetrier& reverts_;
   absl::btree_set<VolumeId> scheduled_ids_;
   std::map<VolumeId, ClientWait> client_waits_;
   CallbackScope scope_;

@@ -131,7 +131,8 @@ bool decide_snapshot(pb::VolumeRecord& volume, const VolumeTable& table, bool is
   return true;
 }
 
-bool decide_revert(pb::VolumeRecord& volume, const VolumeTable& table, RefusalPolicy policy) {
+bool decide_revert(pb::VolumeRecord& volume, const VolumeTable& table,
+                   absl::FunctionRef<RefusalPolicy(pb::SnapshotRefusal)> decide_policy) {
   const pb::VolumeOperation* revert = find_operation(volume, pb::VolumeOperation::kRevert);
   if (revert == nullptr) return false;
   const Outcomes outcomes = list_outcomes(table, volume, revert->number());
@@ -145,7 +146,7 @@ bool decide_revert(pb::VolumeRecord& volume, const VolumeTable& table, RefusalPo
        {pb::SNAPSHOT_CHECK_PASSED, pb::SNAPSHOT_NO_SPACE, pb::SNAPSHOT_NOT_HELD}) {
     if (has_outcome(refusal)) outcome.refusal = refusal;
   }
-  return apply_revert_outcome(volume, outcome, policy);
+  return apply_revert_outcome(volume, outcome, decide_policy(outcome.refusal));
 }
 
 // After a loss of etcd. A label proves that the snapshot was committed, and so is consistent. A
@@ -237,10 +238,11 @@ bool apply_segment_reports(pb::VolumeRecord& segment, const SnapshotTable& table
   return is_changed;
 }
 
-bool decide_snapshot_operations(pb::VolumeRecord& volume, const ZoneState& zone,
-                                bool is_client_overdue, RefusalPolicy policy) {
+bool decide_snapshot_operations(
+    pb::VolumeRecord& volume, const ZoneState& zone, bool is_client_overdue,
+    absl::FunctionRef<RefusalPolicy(pb::SnapshotRefusal)> decide_policy) {
   const bool is_changed = recover_snapshots(volume, zone) ||
-                          decide_revert(volume, zone.volumes, policy) ||
+                          decide_revert(volume, zone.volumes, decide_policy) ||
                           decide_snapshot(volume, zone.volumes, is_client_overdue);
   if (is_changed) volume.mutable_snapshots()->set_volume_version(volume.version() + 1);
   return is_changed;

@@ -16,8 +16,9 @@ void copy_snapshot_state(const pb::VolumeRecord& source, const pb::VolumeRecord&
 // Each returns whether it has changed the record.
 bool apply_segment_reports(pb::VolumeRecord& segment, const SnapshotTable& table);
 // `volume` must have been propagated.
-bool decide_snapshot_operations(pb::VolumeRecord& volume, const ZoneState& zone,
-                                bool is_client_overdue, RefusalPolicy policy);
+bool decide_snapshot_operations(
+    pb::VolumeRecord& volume, const ZoneState& zone, bool is_client_overdue,
+    absl::FunctionRef<RefusalPolicy(pb::SnapshotRefusal)> decide_policy);
 
 // The number of segments that have recorded an outcome of the volume's pending snapshot.
 std::size_t count_snapshot_outcomes(const VolumeTable& table, const pb::VolumeRecord& volume);

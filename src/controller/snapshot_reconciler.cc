@@ -20,9 +20,13 @@ bool is_revert_request(const pb::ControllerRequest& request) {
 }  // namespace
 
 SnapshotReconciler::SnapshotReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes,
-                                       ConfigManager& configs,
+                                       ConfigManager& configs, VolumePurger& purger,
                                        std::function<std::string()> draw_secret)
-    : runtime_(runtime), zone_(zone), configs_(configs), draw_secret_(std::move(draw_secret)) {
+    : runtime_(runtime),
+      zone_(zone),
+      configs_(configs),
+      draw_secret_(std::move(draw_secret)),
+      reverts_(runtime, zone, configs, purger) {
   zone.snapshots.load_pairs(zone.volumes);
   // A node's plan accompanies the volume's config.
   zone.snapshots.set_observer(scope_.wrap([this, &nodes](NodeId node_id, VolumeId id) {
@@ -63,7 +67,8 @@ void SnapshotReconciler::reconcile_volume(VolumeId id) {
         std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
   }
   const std::optional<pb::SnapshotRefusal> refusal = find_revert_refusal(record, zone_.snapshots);
-  if ((refusal && apply_revert_outcome(record, {.refusal = *refusal}, reverts_.get_policy(id))) ||
+  if ((refusal && apply_revert_outcome(record, {.refusal = *refusal},
+                                       reverts_.decide_policy(*current, *refusal))) ||
       apply_snapshot_reports(record, zone_.snapshots, draw_secret_))
     configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});
 }
@@ -90,7 +95,7 @@ void SnapshotReconciler::wait_for_outcome(const AdminCallPointer& call, VolumeId
            zone_.nodes.get_node(NodeId(pair->primary_node_id())).liveness == Liveness::kDown ||
            zone_.nodes.get_node(NodeId(pair->mirror_node_id())).liveness == Liveness::kDown;
   };
-  if (is_revert_request(request) && is_revert_refused(*record))
+  if (is_revert_request(request) && is_revert_refused(*record) && !reverts_.is_awaiting_purges(id))
     return completion(add_reason(check_no_revert(*record), pb::Error::OPERATION_PENDING));
   if (call->get_remaining_time() < kSnapshotReplyMargin ||
       std::ranges::any_of(list_pairs(zone_.volumes, *record), is_blocked)) {

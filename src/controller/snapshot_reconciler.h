@@ -13,7 +13,7 @@ class SnapshotReconciler {
   using Completion = std::function<void(const Status&)>;
 
   SnapshotReconciler(Runtime& runtime, ZoneState& zone, NodeService& nodes, ConfigManager& configs,
-                     std::function<std::string()> draw_secret);
+                     VolumePurger& purger, std::function<std::string()> draw_secret);
 
   // Call when `request` itself has committed its change. Until wait_for_outcome() reports a revert
   // as pending, the members' refusal then fails the call.
@@ -32,7 +32,7 @@ class SnapshotReconciler {
   ZoneState& zone_;
   ConfigManager& configs_;
   std::function<std::string()> draw_secret_;
-  RevertRetrier reverts_{runtime_, zone_, configs_};
+  RevertRetrier reverts_;
   SegmentSnapshotReconciler segmented_volumes_{runtime_, zone_, configs_, reverts_};
   absl::btree_set<VolumeId> scheduled_ids_;
   CallbackScope scope_;

@@ -15,7 +15,8 @@ void SnapshotUsageTable::apply_heartbeat(NodeId node_id, const pb::Heartbeat& he
   }
   for (const pb::SnapshotUsage& usage : heartbeat.snapshot_usages()) {
     const VolumeId id(usage.volume_id());
-    if (usage.held_bytes() == 0 && usage.unshared_bytes() == 0 && !usage.is_waiting_for_space()) {
+    if (usage.held_bytes() == 0 && usage.unshared_bytes() == 0 && usage.pinned_bytes() == 0 &&
+        !usage.is_waiting_for_space()) {
       usages_.erase({node_id, id});
     } else {
       usages_[{node_id, id}] = usage;
@@ -32,7 +33,8 @@ void SnapshotUsageTable::update_pair(VolumeId id) {
     if (total->second == 0) tenant_bytes_.erase(total);
   }
   const pb::VolumeRecord* pair = usages_.empty() ? nullptr : volumes_.find(id);
-  const std::uint64_t held_bytes = pair != nullptr ? get_pair_usage(*pair).held_bytes() : 0;
+  const std::uint64_t held_bytes =
+      pair != nullptr && !is_soft_deleted(*pair) ? get_pair_usage(*pair).held_bytes() : 0;
   if (held_bytes == 0) return;
   charges_[id] = {pair->tenant(), held_bytes};
   tenant_bytes_[pair->tenant()] += held_bytes;
@@ -51,6 +53,11 @@ pb::SnapshotUsage SnapshotUsageTable::get_pair_usage(const pb::VolumeRecord& pai
       total.set_is_waiting_for_space(usage.is_waiting_for_space());
   }
   return total;
+}
+
+std::uint64_t SnapshotUsageTable::get_pinned_bytes(VolumeId id, NodeId node_id) const {
+  const auto entry = usages_.find({node_id, id});
+  return entry != usages_.end() ? entry->second.pinned_bytes() : 0;
 }
 
 std::uint64_t SnapshotUsageTable::get_tenant_bytes(const std::string& tenant) const {

@@ -21,7 +21,9 @@ class SnapshotUsageTable {
 
   // The higher values of the two members, and whether the primary waits for space.
   [[nodiscard]] pb::SnapshotUsage get_pair_usage(const pb::VolumeRecord& pair) const;
-  // The sum of `held_bytes` over the tenant's pairs.
+  // See SnapshotUsage.pinned_bytes.
+  [[nodiscard]] std::uint64_t get_pinned_bytes(VolumeId id, NodeId node_id) const;
+  // The sum of `held_bytes` over the tenant's pairs that are not deleted.
   [[nodiscard]] std::uint64_t get_tenant_bytes(const std::string& tenant) const;
   [[nodiscard]] const NodeSpaceTable& get_node_spaces() const { return node_spaces_; }
 

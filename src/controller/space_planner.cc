@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kFirstPlacementRetryDelay = std::chrono::milliseconds(5);
 constexpr Duration kMaxPlacementRetryDelay = std::chrono::milliseconds(250);
+constexpr Duration kReleaseTimeout = std::chrono::seconds(1);
 // Each takes time in proportion to the zone's disks. The others wait for a later selection.
 constexpr std::size_t kMaxRequestsPerSelection = 32;
 
@@ -24,6 +25,37 @@ bool covers_growth(const SpacePlanner::Growth& planned, const SpacePlanner::Grow
          planned.previous_size_bytes == needed.previous_size_bytes &&
          (needed.previous_size_bytes == 0 ||
           std::ranges::is_permutation(planned.node_ids, needed.node_ids));
+}
+
+bool is_new_pair(const SpacePlanner::Growth& growth) { return growth.previous_size_bytes == 0; }
+
+void describe_growth(const SpacePlanner::Growth& growth, pb::ReserveGrowth& reserve) {
+  reserve.set_volume_id(growth.id);
+  reserve.set_added_bytes(growth.size_bytes - growth.previous_size_bytes);
+  reserve.set_size_bytes(growth.size_bytes);
+  reserve.set_primary_node_id(growth.node_ids[0]);
+  reserve.set_mirror_node_id(growth.node_ids[1]);
+}
+
+// Runs `place_pair` for each entry of `plan` at once, and passes on those that have succeeded.
+void place_pairs(const SpacePlanner::Plan& plan, const SpacePlanner::Strategy& strategy,
+                 Duration timeout, absl::AnyInvocable<void(SpacePlanner::Plan, Status)> on_done) {
+  using Growth = SpacePlanner::Growth;
+  const auto placed = std::make_shared<SpacePlanner::Plan>();
+  const auto status = std::make_shared<Status>();
+  CompletionCounter replies([placed, status, on_done = std::move(on_done)]() mutable {
+    on_done(std::move(*placed), *status);
+  });
+  for (const Growth& growth : plan) {
+    strategy.place_pair(
+        growth, timeout,
+        [placed, status, count_down = replies.add_callback()](Result<Growth> result) mutable {
+          status->Update(result.status());
+          if (result.ok()) placed->push_back(*std::move(result));
+          count_down();
+        });
+  }
+  replies.finish();
 }
 
 }  // namespace
@@ -73,26 +105,22 @@ pb::PlacementRequest SpacePlanner::make_request(const pb::VolumeRecord& volume,
     pb::PlaceVolume& place = *request.mutable_place_volume();
     place.set_volume_id(growth.id);
     place.set_size_bytes(growth.size_bytes);
+    place.set_further_bytes(growth.further_bytes);
+    for (const NodeId id : growth.allowed_node_ids) place.add_allowed_node_ids(id);
     place.set_tenant(volume.tenant());
     if (volume.has_placement_rules()) *place.mutable_placement_rules() = volume.placement_rules();
     return request;
   }
-  pb::ReserveGrowth& reserve = *request.mutable_reserve_growth();
-  reserve.set_volume_id(growth.id);
-  reserve.set_added_bytes(growth.size_bytes - growth.previous_size_bytes);
-  reserve.set_size_bytes(growth.size_bytes);
-  reserve.set_primary_node_id(growth.node_ids[0]);
-  reserve.set_mirror_node_id(growth.node_ids[1]);
+  describe_growth(growth, *request.mutable_reserve_growth());
   return request;
 }
 
 void SpacePlanner::request_plan(const pb::VolumeRecord& volume, Duration timeout,
                                 PlanCallback on_done) {
-  const auto place_pairs = [this, volume](Duration remaining_time, PlanCallback on_placed) {
-    const auto place_one = [&](const Growth& growth, GrowthCallback on_pair_placed) {
-      place_pair(volume, growth, remaining_time, std::move(on_pair_placed));
-    };
-    collect_plan(list_growth(volume), place_one, std::move(on_placed));
+  const auto place_one = [this, volume = std::make_shared<const pb::VolumeRecord>(volume)](
+                             const Growth& growth, Duration remaining_time,
+                             GrowthCallback on_placed) {
+    place_pair(*volume, growth, remaining_time, std::move(on_placed));
   };
   const auto select_space = [count = count_reserved_replicas(volume)](PurgeSelector& selector,
                                                                       const Growth& growth) {
@@ -102,32 +130,57 @@ void SpacePlanner::request_plan(const pb::VolumeRecord& volume, Duration timeout
                ? selector.add_replicas(count, size)
                : selector.grow_pair(growth.node_ids, size, get_allocated_size(growth.size_bytes));
   };
-  request_plan(volume, {place_pairs, select_space}, timeout, std::move(on_done));
+  request_plan(volume, {place_one, select_space}, timeout, std::move(on_done));
 }
 
 void SpacePlanner::request_plan(const pb::VolumeRecord& volume, const Strategy& strategy,
                                 Duration timeout, PlanCallback on_done) {
-  if (!purger_.has_candidates()) return strategy.place_pairs(timeout, std::move(on_done));
+  if (!purger_.has_candidates())
+    return place_plan(list_growth(volume), strategy, timeout, std::move(on_done));
   try_placement(requests_.insert(
       requests_.end(), {volume, strategy, runtime_.get_time() + timeout, std::move(on_done)}));
 }
 
+bool SpacePlanner::is_group_busy(const Request& request) const {
+  const SpreadGroup group(request.volume.tenant(), request.volume.placement_rules().spread_group());
+  if (group.second.empty()) return false;
+  if (!request.refusal.ok() && unpublished_groups_.contains(group)) return true;
+  // The oldest of the group's refused requests goes first.
+  for (const Request& other : requests_) {
+    if (&other == &request && !request.refusal.ok()) break;
+    if (!other.refusal.ok() && other.volume.tenant() == group.first &&
+        other.volume.placement_rules().spread_group() == group.second) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void SpacePlanner::try_placement(RequestList::iterator request) {
+  if (is_group_busy(*request)) return retry_placement(request);
+  Plan pairs = list_growth(request->volume);
+  // Placement chooses each pair's servers on its own, and so can miss the only way to fit all.
+  if (pairs.size() > 1 && runtime_.get_time() >= request->settles_at &&
+      std::ranges::equal(request->selected_plan, pairs, covers_growth)) {
+    pairs = request->selected_plan;
+  }
+  request->has_tried_selected_plan = runtime_.get_time() >= request->settles_at;
   // The callback may run at once, and end the request.
-  const auto place_pairs = request->strategy.place_pairs;
-  place_pairs(std::max(Duration::zero(), request->deadline - runtime_.get_time()),
-              [this, request](Result<Plan> plan) {
-                const Status status =
-                    plan.ok() ? check_plan(*plan, request->volume) : plan.status();
-                if (!absl::IsResourceExhausted(status))
-                  return finish_request(request, std::move(plan));
-                if (std::exchange(request->refusal, status).ok()) {
-                  // Reports and the purger's polls may be this late with what has filled the zone.
-                  request->settles_at = runtime_.get_time() + VolumePurger::kSpaceSettlingTime;
-                }
-                request->is_waiting_for_selection = true;
-                schedule_selection();
-              });
+  const Strategy strategy = request->strategy;
+  place_plan(std::move(pairs), strategy,
+             std::max(Duration::zero(), request->deadline - runtime_.get_time()),
+             [this, request](Result<Plan> plan) {
+               const Status status = plan.ok() ? check_plan(*plan, request->volume) : plan.status();
+               if (!absl::IsResourceExhausted(status))
+                 return finish_request(request, status.ok() ? std::move(plan) : status);
+               if (std::exchange(request->refusal, status).ok()) {
+                 // Reports and the purger's polls may be this late with what has filled the zone.
+                 request->settles_at = runtime_.get_time() + VolumePurger::kSpaceSettlingTime;
+                 request->has_tried_selected_plan = false;
+               }
+               request->is_waiting_for_selection = true;
+               schedule_selection();
+             });
 }
 
 void SpacePlanner::finish_request(RequestList::iterator request, Result<Plan> plan) {
@@ -163,16 +216,27 @@ void SpacePlanner::select_purges() {
   for (auto request = requests_.begin();
        request != requests_.end() && count < kMaxRequestsPerSelection; ++request) {
     if (request->refusal.ok()) continue;
+    if (is_group_busy(*request)) {
+      if (std::exchange(request->is_waiting_for_selection, false))
+        retried_requests.push_back(request);
+      continue;
+    }
     ++count;
     const std::size_t selected_count = selector.get_selected_ids().size();
-    const bool fits = select_space(selector, *request);
+    std::optional<Plan> plan = select_space(selector, *request);
+    const bool fits = plan.has_value();
+    if (fits) request->selected_plan = *std::move(plan);
     if (selector.get_selected_ids().size() > selected_count) {
       request->retry_delay = {};
       request->settles_at = runtime_.get_time() + VolumePurger::kSpaceSettlingTime;
+      request->has_tried_selected_plan = false;
+      request->has_purged = true;
     }
     if (!std::exchange(request->is_waiting_for_selection, false)) continue;
-    const bool may_succeed =
-        fits && (runtime_.get_time() < request->settles_at || is_blocked_by_reservations(*request));
+    // Placement may be late with more than its figures of space, such as a spread group's servers.
+    const bool may_succeed = fits ? !request->has_tried_selected_plan || request->has_purged ||
+                                        is_blocked_by_reservations(*request)
+                                  : !request->has_tried_selected_plan && request->has_purged;
     (may_succeed ? retried_requests : refused_requests).push_back(request);
   }
   is_purging_ = true;
@@ -187,19 +251,23 @@ void SpacePlanner::select_purges() {
   for (const auto request : refused_requests) finish_request(request, request->refusal);
 }
 
-bool SpacePlanner::select_space(PurgeSelector& selector, const Request& request) const {
+std::optional<SpacePlanner::Plan> SpacePlanner::select_space(PurgeSelector& selector,
+                                                             const Request& request) const {
   PurgeSelector trial = selector;
   trial.set_volume(request.volume);
   std::uint64_t demand_bytes = purger_.get_recovery_demand();
-  for (const Growth& growth : list_growth(request.volume)) {
-    if (!request.strategy.select_space(trial, growth)) return false;
+  Plan plan = list_growth(request.volume);
+  for (Growth& growth : plan) {
+    if (!request.strategy.select_space(trial, growth)) return std::nullopt;
+    if (is_new_pair(growth) && !request.strategy.is_clone)
+      growth.allowed_node_ids = trial.get_member_ids();
     // Placement requires room for the growth of a reserved standby, but on no particular disk.
-    if (growth.previous_size_bytes > 0 && count_reserved_replicas(request.volume) > 2)
+    if (!is_new_pair(growth) && count_reserved_replicas(request.volume) > 2)
       demand_bytes += growth.size_bytes - growth.previous_size_bytes;
   }
-  if (!trial.keep_reserve(kRecoveryReserve, demand_bytes)) return false;
+  if (!trial.keep_reserve(kRecoveryReserve, demand_bytes)) return std::nullopt;
   selector = std::move(trial);
-  return true;
+  return plan;
 }
 
 // Each reservation soon appears in a report, or expires.
@@ -219,23 +287,55 @@ void SpacePlanner::retry_placement(RequestList::iterator request) {
   runtime_.schedule(request->retry_delay, scope_.wrap([this, request] { try_placement(request); }));
 }
 
-void SpacePlanner::collect_plan(const Plan& plan,
-                                absl::FunctionRef<void(const Growth&, GrowthCallback)> place_pair,
-                                PlanCallback on_done) {
-  const auto placed = std::make_shared<Plan>(plan);
-  const auto status = std::make_shared<Status>();
-  CompletionCounter replies([placed, status, on_done = std::move(on_done)]() mutable {
-    on_done(status->ok() ? Result<Plan>(std::move(*placed)) : *status);
-  });
-  for (Growth& growth : *placed) {
-    place_pair(growth, [&growth, status,
-                        count_down = replies.add_callback()](Result<Growth> result) mutable {
-      status->Update(result.status());
-      if (result.ok()) growth = *std::move(result);
-      count_down();
-    });
+void SpacePlanner::place_plan(Plan plan, const Strategy& strategy, Duration timeout,
+                              PlanCallback on_done) {
+  // One new pair asks for the room of all, so that a volume that cannot fit reserves nothing. A
+  // clone's pairs may each wait for a fetch, and so start together.
+  Plan later_pairs;
+  if (!strategy.is_clone && std::ranges::count_if(plan, is_new_pair) > 1) {
+    later_pairs = std::exchange(plan, {});
+    const auto first = std::ranges::find_if(later_pairs, is_new_pair);
+    plan.push_back(*first);
+    later_pairs.erase(first);
+    for (const Growth& growth : later_pairs)
+      plan.front().further_bytes += is_new_pair(growth) ? growth.size_bytes : 0;
   }
-  replies.finish();
+  auto finish = [this, on_done = std::move(on_done)](Plan placed, const Status& status) mutable {
+    std::ranges::sort(placed, {}, &Growth::id);
+    if (status.ok()) return on_done(std::move(placed));
+    // While one pair moves for a resize, the others keep the room for their growth.
+    if (get_reason(status) == pb::Error::OPERATION_PENDING)
+      std::erase_if(placed, std::not_fn(is_new_pair));
+    release_plan(placed);
+    on_done(status);
+  };
+  if (later_pairs.empty()) return place_pairs(plan, strategy, timeout, std::move(finish));
+  place_pairs(plan, strategy, timeout,
+              [this, later_pairs, strategy, deadline = runtime_.get_time() + timeout,
+               finish = std::move(finish)](Plan first, const Status& first_status) mutable {
+                if (!first_status.ok()) return finish({}, first_status);
+                place_pairs(later_pairs, strategy,
+                            std::max(Duration::zero(), deadline - runtime_.get_time()),
+                            [first = std::move(first), finish = std::move(finish)](
+                                Plan placed, const Status& status) mutable {
+                              placed.push_back(first.front());
+                              finish(std::move(placed), status);
+                            });
+              });
+}
+
+// If the call is lost, the reservations expire.
+void SpacePlanner::release_plan(const Plan& plan) {
+  if (plan.empty()) return;
+  pb::PlacementRequest request;
+  for (const Growth& growth : plan) {
+    if (is_new_pair(growth)) {
+      request.mutable_release_space()->add_new_volume_ids(growth.id);
+    } else {
+      describe_growth(growth, *request.mutable_release_space()->add_growths());
+    }
+  }
+  placement_.call(std::move(request), kReleaseTimeout, [](const Result<pb::PlacementReply>&) {});
 }
 
 void SpacePlanner::place_pair(const pb::VolumeRecord& volume, Growth growth, Duration timeout,
@@ -294,11 +394,15 @@ Result<Callback> SpacePlanner::apply_plan(const Plan& plan, pb::VolumeRecord& vo
       if (growth.origin) *segment.mutable_origin() = *growth.origin;
     }
   }
-  Callback release = [this, reservations = std::move(reservations)] {
+  const auto group =
+      unpublished_groups_.emplace(volume.tenant(), volume.placement_rules().spread_group());
+  Callback release = [this, group, reservations = std::move(reservations)] {
+    unpublished_groups_.erase(group);
     for (const SpaceLedger::Reservation& reservation : reservations) ledger_.release(reservation);
   };
   if (status.ok()) return release;
   release();
+  release_plan(plan);
   return status;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 #include <vector>
 
 #include "common/callback_scope.h"
@@ -22,14 +23,18 @@ class SpacePlanner {
     std::uint64_t size_bytes = 0;
     std::array<NodeId, 2> node_ids{};       // The primary first.
     std::optional<pb::CloneOrigin> origin;  // Of a new pair that is not blank.
+    // See PlaceVolume.
+    std::vector<NodeId> allowed_node_ids;
+    std::uint64_t further_bytes = 0;
   };
   using Plan = std::vector<Growth>;
   using PlanCallback = absl::AnyInvocable<void(Result<Plan>)>;
   using GrowthCallback = absl::AnyInvocable<void(Result<Growth>)>;
   // How a volume's pairs find their members, and their space among the soft-deleted volumes.
   struct Strategy {
-    std::function<void(Duration timeout, PlanCallback)> place_pairs;
+    std::function<void(const Growth&, Duration timeout, GrowthCallback)> place_pair;
     std::function<bool(PurgeSelector&, const Growth&)> select_space;
+    bool is_clone = false;
   };
 
   SpacePlanner(Runtime& runtime, Network& network, LeaderOptions placement, const ZoneState& zone,
@@ -56,11 +61,6 @@ class SpacePlanner {
   void call_placement(pb::PlacementRequest request, Duration timeout,
                       absl::AnyInvocable<void(const Result<pb::PlacementReply>&)> on_done);
 
-  // Runs `place_pair` for each entry of `plan` at once, and fails if any of them does.
-  static void collect_plan(const Plan& plan,
-                           absl::FunctionRef<void(const Growth&, GrowthCallback)> place_pair,
-                           PlanCallback on_done);
-
   void record_deletion() { purger_.record_deletion(); }
 
  private:
@@ -74,16 +74,27 @@ class SpacePlanner {
     bool is_waiting_for_selection = false;
     Duration retry_delay = {};
     Time settles_at = {};  // Until then, placement may not know of the space that it is to get.
+    // From the last selection in which it has fitted. Its new pairs name the disks with the room.
+    Plan selected_plan = {};
+    bool has_tried_selected_plan = false;
+    bool has_purged = false;
   };
   using RequestList = std::list<Request>;
 
+  using SpreadGroup = std::pair<std::string, std::string>;  // The tenant, and the group's name.
+
+  // Places all of `plan`, or else releases what placement has reserved for it.
+  void place_plan(Plan plan, const Strategy& strategy, Duration timeout, PlanCallback on_done);
+  void release_plan(const Plan& plan);
+  // Whether another volume may yet take servers that the request's spread group then forbids.
+  [[nodiscard]] bool is_group_busy(const Request& request) const;
   void try_placement(RequestList::iterator request);
   void finish_request(RequestList::iterator request, Result<Plan> plan);
   Status check_plan(const Plan& plan, pb::VolumeRecord volume);
   void schedule_selection();
   void select_purges();
-  // Leaves `selector` unchanged, and returns false, if no purge would make room for the request.
-  bool select_space(PurgeSelector& selector, const Request& request) const;
+  // Leaves `selector` unchanged, and has no value, if no purge would make room for the request.
+  std::optional<Plan> select_space(PurgeSelector& selector, const Request& request) const;
   [[nodiscard]] bool is_blocked_by_reservations(const Request& request) const;
   void retry_placement(RequestList::iterator request);
 
@@ -92,7 +103,8 @@ class SpacePlanner {
   VolumePurger& purger_;
   SpaceLedger ledger_{zone_};
   RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
-  RequestList requests_;  // The oldest first.
+  RequestList requests_;                           // The oldest first.
+  std::multiset<SpreadGroup> unpublished_groups_;  // Of the applied plans.
   bool is_purging_ = false;
   Timer selection_timer_{runtime_};
   CallbackScope scope_;

@@ -5,7 +5,10 @@
 #include "common/volume_id.h"
 #include "controller/completion_counter.h"
 #include "controller/segment_rules.h"
+#include "controller/space_ledger.h"
 #include "protocol/recovery_reserve.h"
+#include "protocol/snapshot_space_limits.h"
+#include "protocol/volume_operation.h"
 
 namespace bulkhead {
 namespace {
@@ -18,17 +21,47 @@ constexpr std::size_t kMaxExpiriesPerScan = 64;
 constexpr std::uint32_t kPolledEntryCount = 256;
 // A waiting write is one of many, so this part of its node's capacity is purged ahead for the rest.
 constexpr std::uint64_t kWritePurgeDivisor = 100;
+constexpr Duration kRoomPollInterval = std::chrono::milliseconds(20);
+// The shards of a disk take two steps of their pool to learn of each other's deletions.
+constexpr Duration kPoolSettlingTime = std::chrono::milliseconds(200);
 
 }  // namespace
 
 VolumePurger::VolumePurger(Runtime& runtime, Network& network, LeaderOptions placement,
-                           ZoneState& zone, ConfigManager& configs)
+                           ZoneState& zone, NodeService& nodes, ConfigManager& configs)
     : runtime_(runtime),
       zone_(zone),
+      nodes_(nodes),
       configs_(configs),
       placement_(runtime, network, std::move(placement)),
       timer_(runtime) {
+  configs.add_observer(scope_.wrap(std::bind_front(&VolumePurger::update_volume, this)));
   schedule_scan(kPurgeScanInterval);
+}
+
+void VolumePurger::update_volume(const pb::VolumeRecord& record) {
+  if (record.is_deleted()) {
+    for (const std::uint64_t id : {record.primary_node_id(), record.mirror_node_id()})
+      purge_times_[NodeId(id)] = runtime_.get_time();
+  }
+  const auto request = room_requests_.find(VolumeId(record.volume_id()));
+  if (request != room_requests_.end() && request->second.is_for_revert &&
+      find_operation(record, pb::VolumeOperation::kRevert) == nullptr) {
+    room_requests_.erase(request);
+  }
+}
+
+// A node may have missed a tombstone of an earlier leader.
+bool VolumePurger::has_applied_purges(NodeId node_id, Time time) const {
+  const auto is_synchronized = [&](NodeId id) {
+    const auto purge = purge_times_.find(id);
+    const Time purged_at = purge != purge_times_.end() ? purge->second : started_at_;
+    return !zone_.nodes.is_in_service(id) ||
+           nodes_.get_channel(id).get_synchronized_at() > std::min(purged_at, time);
+  };
+  const NodeState* node = zone_.nodes.find(node_id);
+  return node == nullptr ||
+         std::ranges::all_of(list_pool_ids(node_id, node->record.description()), is_synchronized);
 }
 
 // A server that has not reported to a rebuild may know of an undelete.
@@ -62,6 +95,76 @@ void VolumePurger::purge_volumes(const std::set<VolumeId>& ids, const char* reas
     });
   }
   purges.finish();
+}
+
+std::set<NodeId> VolumePurger::list_member_ids(const pb::VolumeRecord& volume) const {
+  std::set<NodeId> node_ids;
+  for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, volume))
+    node_ids.insert({NodeId(pair->primary_node_id()), NodeId(pair->mirror_node_id())});
+  return node_ids;
+}
+
+bool VolumePurger::make_room_for_snapshot(const pb::VolumeRecord& volume) {
+  if (is_making_room(VolumeId(volume.volume_id()))) return true;
+  if (!has_candidates()) return false;
+  const std::set<NodeId> node_ids = list_member_ids(volume);
+  PurgeSelector selector(zone_, node_ids);
+  selector.set_volume(volume);
+  std::vector<NodeId> lacking_ids;
+  for (const NodeId id : node_ids) {
+    const std::size_t selected_count = selector.get_selected_ids().size();
+    if (!selector.keep_free(id, kSnapshotRefusalPercent)) return false;
+    if (selector.get_selected_ids().size() > selected_count) lacking_ids.push_back(id);
+  }
+  // Writes go on pinning space until the snapshot is cut.
+  for (const NodeId id : lacking_ids) selector.keep_free(id, kLowSpacePercent);
+  return start_room_request(volume, selector, /*is_for_revert=*/false);
+}
+
+bool VolumePurger::make_room_for_revert(const pb::VolumeRecord& volume) {
+  if (is_making_room(VolumeId(volume.volume_id()))) return true;
+  if (!has_candidates()) return false;
+  PurgeSelector selector(zone_, list_member_ids(volume));
+  selector.set_volume(volume);
+  for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, volume)) {
+    for (const NodeId id : {NodeId(pair->primary_node_id()), NodeId(pair->mirror_node_id())}) {
+      const pb::SnapshotReport& report =
+          zone_.snapshots.get_report(VolumeId(pair->volume_id()), id);
+      if (!selector.release_bytes(id, report.revert_lacking_bytes())) return false;
+    }
+  }
+  return start_room_request(volume, selector, /*is_for_revert=*/true);
+}
+
+bool VolumePurger::start_room_request(const pb::VolumeRecord& volume, const PurgeSelector& selector,
+                                      bool is_for_revert) {
+  if (selector.get_selected_ids().empty()) return false;
+  const VolumeId id(volume.volume_id());
+  RoomRequest& request = room_requests_.try_emplace(id, runtime_).first->second;
+  request.is_for_revert = is_for_revert;
+  request.node_ids = list_member_ids(volume);
+  purge_volumes(selector.get_selected_ids(),
+                is_for_revert ? "a revert needs its space" : "a snapshot needs its space",
+                scope_.wrap([this, id] { poll_room_request(id, runtime_.get_time()); }));
+  return true;
+}
+
+void VolumePurger::poll_room_request(VolumeId id, Time purged_at) {
+  const auto entry = room_requests_.find(id);
+  if (entry == room_requests_.end()) return;
+  RoomRequest& request = entry->second;
+  // A member that is down is replaced, or learns of the purges before it serves again.
+  const auto is_ready = [&](NodeId node_id) {
+    return zone_.nodes.find(node_id)->liveness == Liveness::kDown ||
+           has_applied_purges(node_id, purged_at);
+  };
+  if (!std::ranges::all_of(request.node_ids, is_ready)) {
+    return request.timer.start(kRoomPollInterval,
+                               [this, id, purged_at] { poll_room_request(id, purged_at); });
+  }
+  // The refusal of a revert that was checked before the purges must not cause further ones.
+  request.timer.start(request.is_for_revert ? kSpaceSettlingTime : kPoolSettlingTime,
+                      [this, id] { room_requests_.erase(id); });
 }
 
 void VolumePurger::enforce_count_limit(const std::string& tenant, const pb::Quota& quota) {
@@ -125,9 +228,10 @@ void VolumePurger::purge_for_waiters() {
   PurgeSelector selector = make_selector();
   select_for_copies(selector, /*is_for_deleted_volumes=*/false);
   select_for_writes(selector);
+  select_for_fetches(selector);
   select_for_copies(selector, /*is_for_deleted_volumes=*/true);
   if (selector.get_selected_ids().empty()) return schedule_scan(kPurgeScanInterval);
-  purge_volumes(selector.get_selected_ids(), "a copy or a write needs its space",
+  purge_volumes(selector.get_selected_ids(), "a copy, a write or a fetch needs its space",
                 [this] { schedule_scan(kSpaceSettlingTime + kPurgeScanInterval); });
 }
 
@@ -137,10 +241,39 @@ void VolumePurger::select_for_writes(PurgeSelector& selector) const {
   for (const auto& [id, node] : zone_.nodes.get_nodes()) {
     const std::uint64_t lacking_bytes =
         zone_.snapshot_usages.get_node_spaces().get_node_space(id).lacking_bytes;
-    if (lacking_bytes == 0 || !node.is_up() || !selector.release_bytes(id, lacking_bytes)) continue;
+    if (lacking_bytes == 0 || !node.is_up() || !has_applied_purges(id, runtime_.get_time()) ||
+        !selector.release_bytes(id, lacking_bytes)) {
+      continue;
+    }
     selector.release_bytes(
         id, std::min(selector.get_purgeable_bytes(id),
                      node.record.description().capacity_bytes() / kWritePurgeDivisor));
+  }
+}
+
+// A member that could not hold the snapshots even without any deleted volume selects nothing.
+// Placement then moves the volume.
+void VolumePurger::select_for_fetches(PurgeSelector& selector) const {
+  const SnapshotUsageTable& usages = zone_.snapshot_usages;
+  for (const auto& [node_id, node] : zone_.nodes.get_nodes()) {
+    for (const VolumeId id : usages.get_node_spaces().list_blocked_fetches(node_id)) {
+      const pb::VolumeRecord* pair = zone_.volumes.find(id);
+      if (pair == nullptr || !is_member(*pair, node_id) || is_soft_deleted(*pair) ||
+          !has_applied_purges(node_id, runtime_.get_time())) {
+        continue;
+      }
+      std::uint64_t pinned_bytes = 0;
+      for (const auto& [holder_id, report] : zone_.snapshots.get_reports(id))
+        pinned_bytes = std::max(pinned_bytes, usages.get_pinned_bytes(id, holder_id));
+      const std::uint64_t missing_bytes =
+          pinned_bytes - std::min(pinned_bytes, usages.get_pinned_bytes(id, node_id));
+      selector.set_volume(*pair);
+      if (!selector.keep_free(node_id, 0, missing_bytes)) continue;
+      // A write that waits for space would delete the partial snapshot.
+      selector.keep_free(node_id, kPinningFloorPercent, missing_bytes);
+      // The copy may share less than the holder's, so a fetch that seems to fit gets space too.
+      selector.release_bytes(node_id, 1);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/config_manager.h"
+#include "controller/node_service.h"
 #include "controller/purge_selector.h"
 #include "protocol/placement.pb.h"
 #include "protocol/rpc_client.h"
@@ -15,7 +16,7 @@ class VolumePurger {
   static constexpr Duration kSpaceSettlingTime = 3 * kReportInterval;
 
   VolumePurger(Runtime& runtime, Network& network, LeaderOptions placement, ZoneState& zone,
-               ConfigManager& configs);
+               NodeService& nodes, ConfigManager& configs);
 
   [[nodiscard]] bool has_candidates() const;
   // See PurgeSelector::limit_free_space().
@@ -26,8 +27,16 @@ class VolumePurger {
   // Call after each tombstone. Placement's figures include it only from `get_settling_time()`.
   void record_deletion() { settles_at_ = runtime_.get_time() + kSpaceSettlingTime; }
   [[nodiscard]] Time get_settling_time() const { return settles_at_; }
+  // Whether each shard of the node's disk has stored the tombstones that were published until
+  // `time`.
+  [[nodiscard]] bool has_applied_purges(NodeId node_id, Time time) const;
   // Skips a volume that is restored meanwhile.
   void purge_volumes(const std::set<VolumeId>& ids, const char* reason, Callback on_done);
+  // These purge only if that gives all members of the volume the space. They return whether purges
+  // are providing it, and the caller then asks again later.
+  bool make_room_for_snapshot(const pb::VolumeRecord& volume);
+  bool make_room_for_revert(const pb::VolumeRecord& volume);  // That a member has just refused.
+  [[nodiscard]] bool is_making_room(VolumeId id) const { return room_requests_.contains(id); }
   // Bounds the records that a tenant can leave behind, by purging its oldest.
   void enforce_count_limit(const std::string& tenant, const pb::Quota& quota);
 
@@ -37,6 +46,20 @@ class VolumePurger {
   }
 
  private:
+  // The purges for one volume's snapshot or revert, until its members can use the space.
+  struct RoomRequest {
+    explicit RoomRequest(Runtime& runtime) : timer(runtime) {}
+
+    bool is_for_revert = false;
+    std::set<NodeId> node_ids;
+    Timer timer;
+  };
+
+  [[nodiscard]] std::set<NodeId> list_member_ids(const pb::VolumeRecord& volume) const;
+  bool start_room_request(const pb::VolumeRecord& volume, const PurgeSelector& selector,
+                          bool is_for_revert);
+  void poll_room_request(VolumeId id, Time purged_at);
+  void update_volume(const pb::VolumeRecord& record);
   [[nodiscard]] WallTime get_unstepped_time() const {
     return wall_start_time_ + (runtime_.get_time() - started_at_);
   }
@@ -46,9 +69,11 @@ class VolumePurger {
   void purge_for_waiters();
   void select_for_copies(PurgeSelector& selector, bool is_for_deleted_volumes) const;
   void select_for_writes(PurgeSelector& selector) const;
+  void select_for_fetches(PurgeSelector& selector) const;
 
   Runtime& runtime_;
   ZoneState& zone_;
+  NodeService& nodes_;
   ConfigManager& configs_;
   RpcClient<pb::PlacementRequest, pb::PlacementReply> placement_;
   std::set<std::string> excluded_servers_;
@@ -59,7 +84,10 @@ class VolumePurger {
   Time settles_at_ = runtime_.get_time() + kSpaceSettlingTime;
   const Time started_at_ = runtime_.get_time();
   const WallTime wall_start_time_ = runtime_.get_wall_time();
+  absl::flat_hash_map<NodeId, Time> purge_times_;  // Of the last tombstone of a member.
+  std::map<VolumeId, RoomRequest> room_requests_;
   Timer timer_;
+  CallbackScope scope_;
 };
 
 }  // namespace bulkhead

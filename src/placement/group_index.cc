@@ -38,6 +38,13 @@ void GroupIndex::expect_member(PairId pair_id, const PairRules& rules, NodeIndex
   }
 }
 
+void GroupIndex::cancel_member(PairId pair_id, NodeIndex node, std::span<const GroupId> groups) {
+  for (const GroupId group : groups) {
+    const auto entry = members_.find({group, pair_id, node});
+    if (entry != members_.end() && entry->second.expires_at) members_.erase(entry);
+  }
+}
+
 void GroupIndex::expire_members(Time now) {
   for (; !expirations_.empty() && expirations_.front().first <= now; expirations_.pop_front()) {
     const auto& [expires_at, key] = expirations_.front();

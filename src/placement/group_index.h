@@ -35,6 +35,8 @@ class GroupIndex {
   void apply_inventory(const Node& node, std::span<const ReportedReplica> previous);
   void expect_member(PairId pair_id, const PairRules& rules, NodeIndex node, NodeIndex peer,
                      Time now, bool is_standby = false);
+  // Undoes expect_member().
+  void cancel_member(PairId pair_id, NodeIndex node, std::span<const GroupId> groups);
   void expire_members(Time now);
 
   [[nodiscard]] MemberRange list_members(GroupId group) const {

@@ -132,7 +132,8 @@ void Leader::handle_request(CallerId caller_id, const Frame& frame) {
     reply.set_is_not_leader(true);
     return send_reply(caller_id, request_id, {}, std::move(reply));
   }
-  const bool is_space_request = request.has_place_volume() || request.has_reserve_growth();
+  const bool is_space_request =
+      request.has_place_volume() || request.has_reserve_growth() || request.has_release_space();
   const Role role = connection.get_peer().role;
   if (role != (is_space_request ? Role::kController : Role::kApi) &&
       !(role == Role::kController && request.has_get_recovery_status())) {
@@ -141,6 +142,10 @@ void Leader::handle_request(CallerId caller_id, const Frame& frame) {
   }
   if (request.has_get_recovery_status() || request.has_forecast_stop()) {
     return serve_status_request(caller_id, request);
+  }
+  if (request.has_release_space()) {
+    scheduler_.release_space(request.release_space());
+    return send_reply(caller_id, request_id, {});
   }
   const Time now = runtime_.get_time();
   if (!is_space_request) {

@@ -41,6 +41,7 @@ class Scheduler {
   Result<pb::Placed> place_volume(const pb::PlaceVolume& request, Time now);
   // Moves the volume first if a member lacks the space, and is pending until then.
   Status reserve_growth(const pb::ReserveGrowth& request, Time now);
+  void release_space(const pb::ReleaseSpace& request) { placer_.release_space(request); }
   // Does nothing if the server has no replica of the volume, or if that cannot move now.
   void move_volume(const pb::MoveVolume& request, Time now);
 

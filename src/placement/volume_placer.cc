@@ -38,7 +38,7 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
       return node.is_in_service() &&
              (allowed_ids.empty() || std::ranges::count(allowed_ids, std::uint64_t{node.id}) > 0);
     };
-    if (std::ranges::all_of(recent->second, is_usable)) return recent->second;
+    if (std::ranges::all_of(recent->second.members, is_usable)) return recent->second.members;
   }
   const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
   if (free_index.empty() || !selector_.has_other_rack(zone_.get_node(free_index.begin()->second),
@@ -51,7 +51,7 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
   if (rules.spread_group != 0 && !zone_.has_all_inventories()) {
     return absl::UnavailableError("placement does not know the spread group's servers yet; retry");
   }
-  BULKHEAD_RETURN_IF_ERROR(check_reserve(request.size_bytes(), rules));
+  BULKHEAD_RETURN_IF_ERROR(check_reserve(request.size_bytes() + request.further_bytes(), rules));
   Affinity affinity(zone_, queue_, policy_, pair_id, rules);
   BULKHEAD_ASSIGN_OR_RETURN(pair, request.allowed_node_ids().empty()
                                       ? select_pair(request.size_bytes(), affinity)
@@ -61,10 +61,12 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
   Node* mirror = &zone_.get_node(pair[1]);
   BULKHEAD_CHECK(primary->rack != mirror->rack, "nodes {:016x} and {:016x} share a rack",
                  primary->id, mirror->id);
+  std::optional<NodeIndex> reserved_standby;
   if (rules.has_reserved_standby()) {
     BULKHEAD_ASSIGN_OR_RETURN(standby, standbys_.reserve_standby(pair_id, request.size_bytes(),
                                                                  *primary, *mirror, affinity, now));
     zone_.get_groups().expect_member(pair_id, rules, standby, pair[0], now, true);
+    reserved_standby = standby;
   }
   zone_.get_groups().expect_member(pair_id, rules, pair[0], pair[1], now);
   if (mirror->primary_excess < primary->primary_excess) std::swap(primary, mirror);
@@ -75,7 +77,7 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
   for (Node* node : {primary, mirror})
     zone_.reserve_space(*node, pair_id, request.size_bytes(), now);
   pair = {primary->index, mirror->index};
-  remember_pair(pair_id, pair);
+  remember_pair(pair_id, {pair, reserved_standby, {rules.spread_group, rules.segment_group}});
   return pair;
 }
 
@@ -200,6 +202,25 @@ Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth&
   return Pair{nodes[0]->index, nodes[1]->index};
 }
 
+void VolumePlacer::release_space(const pb::ReleaseSpace& request) {
+  for (const PairId id : convert_integers<PairId>(request.new_volume_ids())) {
+    const auto recent = recent_pairs_.extract(id);
+    if (recent.empty()) continue;
+    const auto release_node = [&](NodeIndex index) {
+      zone_.release_space(zone_.get_node(index), id);
+      zone_.get_groups().cancel_member(id, index, recent.mapped().groups);
+    };
+    std::ranges::for_each(recent.mapped().members, release_node);
+    if (recent.mapped().standby) release_node(*recent.mapped().standby);
+  }
+  for (const pb::ReserveGrowth& growth : request.growths()) {
+    for (const std::uint64_t id : {growth.primary_node_id(), growth.mirror_node_id()}) {
+      if (Node* node = zone_.find_node(NodeId(id)))
+        zone_.release_space(*node, PairId(growth.volume_id()));
+    }
+  }
+}
+
 const Node* VolumePlacer::find_member_to_move(const pb::ReserveGrowth& request) const {
   std::array<const Node*, 2> members{zone_.find_node(NodeId(request.primary_node_id())),
                                      zone_.find_node(NodeId(request.mirror_node_id()))};
@@ -262,7 +283,7 @@ std::uint64_t VolumePlacer::compute_largest_size() const {
       kMiB);
 }
 
-void VolumePlacer::remember_pair(PairId pair_id, const Pair& pair) {
+void VolumePlacer::remember_pair(PairId pair_id, const RecentPair& pair) {
   if (is_bug_injected("forget_placed_pairs")) return;
   if (recent_pairs_.insert_or_assign(pair_id, pair).second) {
     recent_volume_ids_.push_back(pair_id);

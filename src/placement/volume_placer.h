@@ -28,6 +28,7 @@ class VolumePlacer {
   // See PlaceVolume.new_holders. The result may lack the mirror.
   Result<pb::Placed> place_origin(const pb::PlaceVolume& request, Time now);
   Result<Pair> reserve_growth(const pb::ReserveGrowth& request, Time now);
+  void release_space(const pb::ReleaseSpace& request);
   // A member that lacks room for the growth, if there are other nodes for all that do. Otherwise
   // null.
   [[nodiscard]] const Node* find_member_to_move(const pb::ReserveGrowth& request) const;
@@ -35,6 +36,12 @@ class VolumePlacer {
   [[nodiscard]] std::uint64_t compute_largest_size() const;
 
  private:
+  struct RecentPair {
+    Pair members;
+    std::optional<NodeIndex> standby;  // A reserved one.
+    std::array<GroupId, 2> groups;
+  };
+
   // `reserved_bytes` of the replicas' sizes are not in the zone's free bytes any more.
   [[nodiscard]] Status check_reserve(std::uint64_t size_bytes, const PairRules& rules,
                                      std::uint64_t reserved_bytes = 0) const;
@@ -43,7 +50,7 @@ class VolumePlacer {
   [[nodiscard]] std::uint64_t get_recovery_bytes() const;
   Result<Pair> select_pair(std::uint64_t size_bytes, Affinity& affinity);
   Result<Pair> select_allowed_pair(const pb::PlaceVolume& request, Affinity& affinity);
-  void remember_pair(PairId pair_id, const Pair& pair);
+  void remember_pair(PairId pair_id, const RecentPair& pair);
 
   ZoneMap& zone_;
   const RecoveryQueue& queue_;
@@ -51,7 +58,7 @@ class VolumePlacer {
   StandbyPlanner& standbys_;
   const Policy& policy_;
   // The latest placements, for repeated requests.
-  absl::flat_hash_map<PairId, Pair> recent_pairs_;
+  absl::flat_hash_map<PairId, RecentPair> recent_pairs_;
   std::deque<PairId> recent_volume_ids_;
 };
 

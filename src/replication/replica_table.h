@@ -86,6 +86,9 @@ class ReplicaTable {
   // revert.
   bool append_snapshot_record(Replica& replica, const pb::SnapshotRecord& record);
   pb::SnapshotRefusal check_revert(const Replica& replica, const pb::SnapshotRecord& record);
+  // The unreserved space that check_revert() requires.
+  [[nodiscard]] std::uint64_t compute_revert_bytes(const Replica& replica,
+                                                   const pb::SnapshotRecord& record) const;
   // Both return whether the store has the free bytes, and evict caches and standbys for them.
   bool make_room(std::uint64_t byte_count, PairId spared_id = PairId());
   bool make_room_for_write(const Replica& replica, ByteRange range);

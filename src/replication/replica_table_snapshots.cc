@@ -100,6 +100,13 @@ pb::SnapshotRefusal ReplicaTable::check_revert(const Replica& replica,
   const SnapshotId snapshot_id(record.snapshot_id());
   if (snapshot_id != 0 && !snapshots_.holds_cut({replica.get_id(), snapshot_id}, record.cut_id()))
     return pb::SNAPSHOT_NOT_HELD;
+  return make_room(compute_revert_bytes(replica, record)) ? pb::SNAPSHOT_NOT_REFUSED
+                                                          : pb::SNAPSHOT_NO_SPACE;
+}
+
+std::uint64_t ReplicaTable::compute_revert_bytes(const Replica& replica,
+                                                 const pb::SnapshotRecord& record) const {
+  const SnapshotId snapshot_id(record.snapshot_id());
   std::uint64_t byte_count = 0;
   for (const Replica* member : list_reverting_members(replicas_, replica, record)) {
     const ImageId image(member->get_id(), snapshot_id);
@@ -108,7 +115,7 @@ pb::SnapshotRefusal ReplicaTable::check_revert(const Replica& replica,
             ? store_.compute_revert_pinned_bytes(image)
             : store_.compute_newly_pinned_bytes(image.pair_id, {0, member->get_stored().size});
   }
-  return make_room(byte_count) ? pb::SNAPSHOT_NOT_REFUSED : pb::SNAPSHOT_NO_SPACE;
+  return byte_count;
 }
 
 void ReplicaTable::recover_snapshot_record(Replica& replica) {

@@ -1,5 +1,7 @@
 #include "replication/snapshot_space.h"
 
+#include "protocol/snapshot_space_limits.h"
+
 namespace bulkhead {
 namespace {
 
@@ -11,11 +13,6 @@ constexpr std::uint64_t kMaxExtraGrant = 32 * kMiB;
 constexpr std::uint64_t kExtraGrantDivisor = 256;
 constexpr std::uint64_t kExtraGrantPercent = 1;
 constexpr Duration kIdleGrantInterval = std::chrono::milliseconds(500);
-// Percentages of the disk that are unreserved. As they are passed, the node asks for a move,
-// refuses new snapshots, and delays the writes that would pin. The rest is left to re-mirrors.
-constexpr std::uint64_t kLowSpacePercent = 4;
-constexpr std::uint64_t kSnapshotRefusalPercent = 3;
-constexpr std::uint64_t kPinningFloorPercent = 2;
 
 }  // namespace
 
@@ -40,9 +37,12 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_revert(Replica& replica,
   const std::optional<pb::SnapshotRefusal> refusal = check_own_revert(replica, record);
   Account& account = get_account(replica);
   if (!refusal) schedule_retry(replica, account);
-  if (refusal != pb::SNAPSHOT_NOT_REFUSED) return refusal;
-  if (account.last_grant.revert_number() == record.revert_number())
-    return account.last_grant.revert_refusal();
+  // Purges help only if they make room on both members, so the mirror must report its lack too.
+  if (refusal != pb::SNAPSHOT_NOT_REFUSED && refusal != pb::SNAPSHOT_NO_SPACE) return refusal;
+  if (account.last_grant.revert_number() == record.revert_number()) {
+    const pb::SnapshotRefusal mirror_refusal = account.last_grant.revert_refusal();
+    return mirror_refusal != pb::SNAPSHOT_NOT_REFUSED ? mirror_refusal : refusal;
+  }
   pb::SpaceRequest request;
   *request.mutable_revert() = record;
   send_request(replica, account, request);
@@ -58,7 +58,16 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_own_revert(
   if (held != nullptr && held->is_damaged()) return pb::SNAPSHOT_NOT_HELD;
   const pb::SnapshotRefusal refusal = replicas_.check_revert(replica, record);
   if (refusal == pb::SNAPSHOT_NO_SPACE && store_.is_awaiting_space()) return std::nullopt;
+  const std::uint64_t needed_bytes =
+      refusal == pb::SNAPSHOT_NO_SPACE ? replicas_.compute_revert_bytes(replica, record) : 0;
+  get_account(replica).revert_lacking_bytes =
+      needed_bytes - std::min(needed_bytes, replicas_.compute_unreserved_bytes());
   return refusal;
+}
+
+std::uint64_t SnapshotSpace::get_revert_lacking_bytes(PairId id) const {
+  const auto found = accounts_.find(id);
+  return found != accounts_.end() ? found->second.revert_lacking_bytes : 0;
 }
 
 void SnapshotSpace::consume_grant(const Replica& replica, std::uint64_t byte_count) {

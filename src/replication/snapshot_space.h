@@ -37,7 +37,12 @@ class SnapshotSpace {
   [[nodiscard]] bool is_low() const;
   // While a member lacks the space to fetch a snapshot, the node counts as low.
   void set_fetch_blocked(PairId id, bool is_blocked);
+  [[nodiscard]] const absl::btree_set<PairId>& get_blocked_fetch_ids() const {
+    return blocked_fetch_ids_;
+  }
   [[nodiscard]] bool is_waiting_for_space(PairId id) const;
+  // What the disk lacked at the last check of a revert in this pairing.
+  [[nodiscard]] std::uint64_t get_revert_lacking_bytes(PairId id) const;
   // What the disk lacks for the smallest write that it has just refused, or 0.
   [[nodiscard]] std::uint64_t compute_lacking_bytes() const;
   // While it stays the same, can_write() need not be asked again for a write that it has refused.
@@ -53,6 +58,7 @@ class SnapshotSpace {
     std::uint64_t pairing_id = 0;
     bool is_mirror = false;
     std::uint64_t granted_bytes = 0;  // What is left of them.
+    std::uint64_t revert_lacking_bytes = 0;
     // The rest is the primary's.
     std::uint64_t low_watermark = 0;  // It asks again below this.
     std::optional<pb::SpaceRequest> pending_request;

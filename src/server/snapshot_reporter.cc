@@ -32,6 +32,7 @@ std::optional<pb::SnapshotReport> SnapshotReporter::describe_pair(PairId id) con
     report.set_member_epoch(replica->get_epoch());
     *report.mutable_progress() = replica->get_record().snapshot_progress();
     report.set_snapshot_refusal(replica->get_snapshot_refusal());
+    report.set_revert_lacking_bytes(space_.get_revert_lacking_bytes(id));
   }
   return report;
 }

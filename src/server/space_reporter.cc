@@ -4,6 +4,11 @@
 #include "protocol/volume_attributes.h"
 
 namespace bulkhead {
+namespace {
+
+constexpr int kMaxReportedFetchCount = 64;
+
+}  // namespace
 
 void SpaceReporter::restart_session() {
   sent_extra_bytes_.clear();
@@ -36,6 +41,10 @@ void SpaceReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
   report.set_shared_purgeable_bytes(
       std::max(store_.compute_releasable_bytes(deleted_ids), separate_bytes) - separate_bytes);
   report.set_lacking_bytes(space_.compute_lacking_bytes());
+  for (const PairId id : space_.get_blocked_fetch_ids()) {
+    if (report.blocked_fetch_ids_size() == kMaxReportedFetchCount) break;
+    report.add_blocked_fetch_ids(id);
+  }
   add_changed_members(std::move(extra_bytes), report);
 }
 

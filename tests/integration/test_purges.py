@@ -1,5 +1,6 @@
 """Deleted volumes give up their space when it is needed, and only when that helps."""
 
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -214,3 +215,32 @@ def test_resize_that_moves_both_members_succeeds_after_its_purges(start_cluster)
     RetryingApi.load(cluster.config_path).call("PATCH", f"{VOLUMES}/db", {"size_bytes": 300 * MIB})
     volume = cluster.get_volume("db")
     assert {volume["primary"], volume["mirror"]} == set(SERVERS[2:])
+
+
+def test_segments_that_fit_in_only_one_way_succeed_after_their_purges(start_cluster):
+    """Each segment needs the empty server, and placement prefers servers without a segment."""
+    cluster = start_cluster(servers_per_zone=4, server_capacity="256MiB")
+    disable_optional_copies(cluster)
+    for index, pair in enumerate(itertools.combinations(SERVERS[1:], 2)):
+        with limit_placement(cluster, list(pair)):
+            cluster.create_volume(f"live-{index}", 75 * MIB)
+            cluster.create_volume(f"deleted-{index}", 25 * MIB)
+    for index in range(3):
+        cluster.cli.run("volume", "delete", f"deleted-{index}")
+    time.sleep(REPORT_SECONDS)
+    RetryingApi.load(cluster.config_path).call(
+        "POST", VOLUMES, {"name": "db", "size_bytes": 192 * MIB, "segment_size_bytes": 64 * MIB})
+
+
+def test_concurrent_creates_of_a_spread_group_purge_only_for_the_one_that_fits(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB")
+    api = RetryingApi.load(cluster.config_path)
+    create_deleted_volumes(cluster, 7, 16 * MIB)
+
+    def create_member(index):
+        body = {"name": f"db-{index}", "size_bytes": 16 * MIB, "spread_group": "db"}
+        return api.send("POST", VOLUMES, body).status
+
+    with ThreadPoolExecutor(6) as executor:
+        assert sorted(executor.map(create_member, range(6))) == [201] + [507] * 5
+    assert len(list_deleted_names(cluster)) == 6

@@ -91,6 +91,25 @@ TEST_F(OperationTest, ResizeIsRolledBackIfAMemberHasNoSpace) {
   EXPECT_EQ(get_reserved_size(primary_.configs.at(id_)), 4096);
 }
 
+TEST_F(OperationTest, ResizeWaitsUntilAnotherShardOfTheDiskHasAppliedItsPurges) {
+  FakeNode& shard = get_node(NodeId(3));
+  for (FakeNode* node : {&mirror_, &shard}) {
+    for (const std::uint64_t node_id : {2, 3}) node->description.add_pool_node_ids(node_id);
+    node->reconnect();
+  }
+  world_.run_for(1s);
+  call_for_volume("create_volume {name: 'old' size_bytes: 2097152 segment_size_bytes: 1048576}");
+  shard.flush_time = 6s;
+  start_call("volume {name: 'old'} delete_volume {}");
+  world_.run_for(100ms);
+  mirror_.undersized_ids.insert(id_);
+  const PendingReply resize = start_call(kResize, 20s);
+  world_.run_for(6500ms);
+  mirror_.undersized_ids.clear();
+  EXPECT_TRUE(wait_for_reply(resize).ok());
+  EXPECT_EQ(get_volume("v").config().size_bytes(), 8192);
+}
+
 TEST_F(OperationTest, ControlWithoutConfirmationGrowsBeyondAMembersSpace) {
   set_injected_bugs("unconfirmed_resize");
   mirror_.undersized_ids.insert(id_);

@@ -9,7 +9,8 @@ import pytest
 
 from harness import GIB, MIB, connect_nbd, generate_data, write_range
 from harness.api import Api
-from harness.known_issue import check_promise, mark_known_issue, repeat_for
+from harness.known_issue import repeat_for
+from harness.placement import limit_placement
 from harness.retrying_api import RetryingApi
 
 VOLUMES = "/v1/zones/a/volumes"
@@ -21,7 +22,6 @@ def create_tenants(cluster):
     return admin.create_tenant("busy"), admin.create_tenant("other")
 
 
-@mark_known_issue("A refused create or resize with segments reserves the zone's space for 5 s")
 @pytest.mark.parametrize("is_resize", [False, True])
 def test_refused_segments_leave_the_space_to_another_tenant(start_cluster, is_resize):
     cluster = start_cluster(server_capacity="1GiB")
@@ -29,16 +29,15 @@ def test_refused_segments_leave_the_space_to_another_tenant(start_cluster, is_re
     body = {"name": "large", "size_bytes": 64 * MIB, "segment_size_bytes": 64 * MIB}
     if is_resize:
         busy.call("POST", VOLUMES, body)
-    for attempt in repeat_for(30):  # A stalled machine lets the reservations expire.
+    for attempt in repeat_for(4):
         refusal = (busy.send("PATCH", f"{VOLUMES}/large", {"size_bytes": 4 * GIB}) if is_resize
                    else busy.send("POST", VOLUMES, body | {"size_bytes": 4 * GIB}))
         assert refusal.status == 507, refusal.body
         response = other.send("POST", VOLUMES, {"name": f"db-{attempt}", "size_bytes": 256 * MIB})
-        check_promise(response.status != 507, f"an empty zone answered {response.body}")
+        assert response.status != 507, f"an empty zone answered {response.body}"
         other.call("DELETE", f"{VOLUMES}/db-{attempt}?purge=true")
 
 
-@mark_known_issue("Clones that wait for a snapshot's fetch hold all slots for creates")
 def test_waiting_clones_leave_a_slot_to_another_tenant(start_cluster):
     cluster = start_cluster(server_capacity="16GiB")
     busy, other = create_tenants(cluster)
@@ -60,11 +59,22 @@ def test_waiting_clones_leave_a_slot_to_another_tenant(start_cluster):
     with ThreadPoolExecutor(CLONE_COUNT) as executor:
         try:
             executor.map(repeat_clone_request, range(CLONE_COUNT))
-            for attempt in repeat_for(120):
+            for attempt in repeat_for(20):
                 time.sleep(1)  # Each quick reply raises the limit.
                 response = Api.send(other, "POST", VOLUMES,
                                     {"name": f"db-{attempt}", "size_bytes": MIB})
-                check_promise("too slow to take the call" not in str(response.body),
-                              f"the create was rejected with {response.body}")
+                assert "too slow to take the call" not in str(response.body), \
+                    f"the create was rejected with {response.body}"
         finally:
             is_stopping.set()
+
+
+def test_segments_that_lack_a_second_server_release_their_reservations(start_cluster):
+    """The zone has the bytes, so some segments are placed before one is refused."""
+    cluster = start_cluster(servers_per_zone=3, server_capacity="1GiB")
+    busy, other = create_tenants(cluster)
+    with limit_placement(cluster, ["a-server-1", "a-server-2"]):
+        cluster.create_volume("filler", 768 * MIB)
+    body = {"name": "large", "size_bytes": 576 * MIB, "segment_size_bytes": 64 * MIB}
+    assert busy.send("POST", VOLUMES, body).status == 507
+    other.call("POST", VOLUMES, {"name": "db", "size_bytes": 200 * MIB})
