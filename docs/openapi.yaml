@@ -1430,6 +1430,10 @@ components:
           type: boolean
           description: If so, and the volume has been degraded since, its reads may wait too
         kept_copies: {$ref: "#/components/schemas/KeptCopies"}
+        absent_former_members:
+          type: array
+          items: {type: string}
+          description: Servers that are down and may hold the last copy of a bad block. Reads of such a block wait for them
         recovery:
           description: Null if the volume is not in the queue, or with `recovery_error`
           oneOf: [{$ref: "#/components/schemas/RecoveryEntry"}, {type: "null"}]

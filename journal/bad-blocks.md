@@ -70,7 +70,7 @@ members are kept until then. A fresh copy has just read every block, and needs n
 
 Versions are kept for chunks. If an audit finds the same block bad on both members, and another block
 of its chunk has been written since the cutover, nothing proves that the former member's block is
-current. It is not used, and the former member is kept. A version for each block would close this.
+current. It is not used, and the former member is kept. [The lost block's checksum](neighbor-of-a-bad-block.md) has since closed most of this.
 
 ## Every cutover copies every mark
 

@@ -12,9 +12,16 @@ the block as dirty, the copy sends the rest of the chunk without clearing it. Th
 
 **Cost.** Such a chunk's zero blocks are sent too.
 
-**What remains.** If the source finds the damage only after its restart, nothing proves that the candidate's block is current, and keeping it could return old
-data. That needs [durable versions of blocks](neighbor-of-a-bad-block.md). A new member that is alone also still does not return an intact block that carries
-its source's mark. The read waits for the next re-mirror and then succeeds. Returning it earlier would be wrong, because the absent source may yet take another
-content from a former member (`UndecidedBlockTest.CandidateWithTheIntactBlockReturnsItOnlyOnceThePairHasIt`).
+**Second fix.** If the source found the damage only after its restart, no mark proved anything, and the block was still lost. The source now asks a candidate that holds data for
+each bad block [by its checksum](neighbor-of-a-bad-block.md), before it sends an error marker. It sends the block that it gets back, and repairs its own. Before the seal it
+does the same for its other marks. No mark is then copied, so a new member that loses its source returns the block at once. That costs a round trip for each bad block, and nothing
+for a fresh copy.
 
-**Tests.** `IntactStandbyBlockTest`. Its second test shows what remains, as an expected failure.
+Letting the target keep a matching block under the mark would need no reply. The block would then wait for a write of the pair, which a lone member cannot make.
+
+**What remains.** A block without a usable checksum is overwritten as before. And a lone member still does not return an intact block under a mark that was copied, for example
+one from an earlier pair. No fix is safe there: the mark tells the absent source that nobody has read the block, so the source may take a former member's unacknowledged write instead,
+and the lone member cannot reach it to take that promise back. The read waits for the next re-mirror and then succeeds
+(`UndecidedBlockTest.CandidateWithTheIntactBlockReturnsItOnlyOnceThePairHasIt`).
+
+**Tests.** `IntactStandbyBlockTest`, and `test_restarted_source_takes_its_lost_block_back_from_a_cached_copy`.

@@ -8,17 +8,30 @@ audit reached it. A read then waited 10 minutes and failed, although the former 
 **Cause.** The mark took the chunk's version as the block's last change. That was after the cutover, so the former member could not show that its
 block was current.
 
-**Fix.** The mark takes the bound that the store already keeps in memory for each block, on which delta copies rely too. It costs nothing. Either member's
-mark is enough, because the repaired member supplies its peer.
+**First fix.** The mark takes the bound that the store keeps in memory for each block. That was lost in a restart, and in a chunk with many
+writes, whose blocks share five bounds.
 
-**What remains.** Those bounds do not outlast a restart. If both members restart between the neighbor's write and the discovery of the damage, the read
-still fails. So it may if many later writes to the chunk have merged the block's bound with theirs.
+**Second fix.** The store already has one durable fact about every block: its checksum. A member now names the lost block's checksum, and treats a block that matches
+like its own disk's answer after a transient error. The rules for inherited marks apply unchanged, so no new order of contents is possible.
+
+CRC32C cannot do that. All blocks that end in their own CRC32C have the same one, and so do all versions of a block of records that each end in theirs. An outdated block
+would match every time. For the same reason, the store did not notice a lost write to such a block. Disk format 4 therefore uses a CRC-64 that is folded to 32 bits, in a variant that
+we know from no data format. A CRC32C from an earlier format still verifies a read, but identifies nothing.
+
+**Is that a proof?** Not in the way that a version is. An outdated block passes with a probability of 2^-32, unless its writer has constructed the collision. That chance is
+taken once for a block that both members have lost and that was written since. Every read from a disk that may lose writes relies on the same test.
 
 | Option | Why not |
 |---|---|
-| Compare the former member's block with the bad block's stored checksum | Blocks that end in their own CRC-32C all have the same checksum, so an outdated block could pass |
-| Store the bounds with each row | It needs a new disk format, and was not built |
+| The stored CRC32C, with or without the chunk's version | An outdated block can match systematically, and the version shows only that some block was written |
+| Store the five bounds with each row | They merge in a busy chunk, so the loss would remain there |
+| A durable version for each block | Exact, but it takes 512 bytes for each chunk and a further page write in each merge. A formatted disk has no area for it, and a full one has no free extents |
+| A bounded list of changed chunks in the manifest | It covers seconds of a busy shard, while an audit takes hours and a cached copy lives for a day |
 
-A read also still fails after 10 minutes while the former member is away. The member cannot tell that from a server that is lost for good.
+**Cost.** Earlier releases refuse a converted disk. A checksum of 4 KiB took 129 to 140 ns instead of 130 to 134 ns (three runs on an AMD EPYC, in cache). Reading a block of an earlier format computes both.
+Either may match, so random damage passes with a probability of 2^-31 instead of 2^-32, and CRC32C's guarantee for bursts is gone. One or two flipped bits always change the new checksum.
 
-**Tests.** `NeighborOfBadBlockTest`. Its second test shows what remains, as an expected failure.
+**What remains.** A block that an earlier release stored, or whose checksum page is damaged too, still depends on versions. For the second, no durable fact about the block is left, so
+any answer could be outdated. The first could be covered by recording each replica's last sequence number at the conversion, which was not built.
+
+**Tests.** `NeighborOfBadBlockTest`, whose last tests show that an outdated block is refused, and what remains as an expected failure. `FormatTest` has the checksum's properties.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/removed_members.h"
 #include "controller/segment_rules.h"
 #include "controller/snapshot_rules.h"
 #include "controller/snapshot_summary.h"
@@ -189,6 +190,12 @@ std::size_t NodeChannel::add_config(VolumeId id, pb::ConfigUpdate& update) {
   if (is_member(*record, node_id_)) {
     push_liveness(zone_.nodes.get_node(get_peer_id(*record, node_id_)));
     push_absence(get_peer_id(*record, node_id_));
+    if (zone_.nodes.get_node(node_id_).bad_block_counts.contains(id)) {
+      pb::FormerMembers& members = *update.add_former_members();
+      members.set_volume_id(id);
+      for (const NodeId holder_id : list_possible_holder_ids(zone_, *record))
+        members.add_node_ids(holder_id);
+    }
   } else if (!record->is_deleted() && is_volume_unavailable(zone_, *record)) {
     update.add_unavailable_volume_ids(id);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "storage/engine/format.h"
 
 namespace bulkhead {
 
@@ -61,6 +62,11 @@ bool may_have_been_read(const Replica& member, const BlockOrigin& origin) {
     return cutover.epoch() > origin.cutover_epoch &&
            cutover.epoch() < history.get_cutover_epoch() && !cutover.has_copied_all_marks();
   });
+}
+
+bool is_lost_content(const Buffer& block, std::uint32_t lost_checksum) {
+  return block.size() == kBlockSize &&
+         storage::compute_block_checksum(block.as_string_view()) == lost_checksum;
 }
 
 BlockMatch match_block(const Replica& former, const PairHistory& history, std::uint64_t offset,

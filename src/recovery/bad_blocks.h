@@ -27,6 +27,10 @@ std::vector<std::uint64_t> list_inherited_blocks(const Store& store, const Repli
 // a cutover with a program of format 2 can leave a member without the mark.
 bool may_have_been_read(const Replica& member, const BlockOrigin& origin);
 
+// Whether `block` is the content that had the checksum in ReadResult::lost_checksums. That is the
+// test that a read from the own disk must pass. A checksum of format 2 or 3 matches nothing.
+bool is_lost_content(const Buffer& block, std::uint32_t lost_checksum);
+
 enum class BlockMatch {
   kNone,
   kAcknowledged,  // It has every acknowledged write, and may differ by one that was not.

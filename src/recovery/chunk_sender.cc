@@ -1,5 +1,6 @@
 #include "recovery/chunk_sender.h"
 
+#include "common/check.h"
 #include "common/injected_bug.h"
 #include "storage/engine/format.h"
 
@@ -74,8 +75,34 @@ void ChunkSender::start_read(const std::shared_ptr<ChunkRead>& read, IoTicket ti
                 ticket.finish(runtime_.get_time());
                 completed->content = std::move(content);
                 if (completed->clears_chunk) skip_zero_blocks(*completed);
+                list_lost_blocks(*completed);
                 on_readable_();
               });
+}
+
+void ChunkSender::list_lost_blocks(ChunkRead& read) {
+  const ReadResult& content = *read.content;
+  for (std::size_t i = 0; i < content.bad_blocks.size(); ++i) {
+    if (content.lost_checksums[i] == 0) continue;
+    read.lost_mask |=
+        read.mask & compute_block_mask(read.step.index, {content.bad_blocks[i], kBlockSize});
+  }
+}
+
+std::optional<std::uint64_t> ChunkSender::find_lost_block() const {
+  if (reads_.empty() || reads_.front()->lost_mask == 0) return std::nullopt;
+  const ChunkRead& read = *reads_.front();
+  return read.step.index * kChunkSize + std::countr_zero(read.lost_mask) * kBlockSize;
+}
+
+void ChunkSender::resolve_lost_block(const Buffer& data) {
+  const std::optional<std::uint64_t> offset = find_lost_block();
+  BULKHEAD_CHECK(offset.has_value(), "pair {:016x}", pair_id_);
+  ChunkRead& read = *reads_.front();
+  read.lost_mask &= read.lost_mask - 1;
+  if (data.empty()) return;
+  std::ranges::copy(data.as_span(), read.content->data.data() + (*offset - read.range.offset));
+  std::erase(read.content->bad_blocks, *offset);
 }
 
 void ChunkSender::skip_zero_blocks(ChunkRead& read) {

@@ -37,6 +37,11 @@ class ChunkSender final : public WriteObserver {
   void enable_empty_runs() { sends_empty_runs_ = true; }
   // Queues reads until about `byte_limit` bytes are waiting to be taken.
   void read_ahead(std::uint64_t byte_limit, CopyQueue& queue);
+  // The next bad block that take_piece() would replace with an error marker, although its
+  // checksum could identify it on the candidate. resolve_lost_block() removes it.
+  [[nodiscard]] std::optional<std::uint64_t> find_lost_block() const;
+  // `data` is the content of that block, or empty if it was not found.
+  void resolve_lost_block(const Buffer& data);
   // The next message, in the order in which the candidate must apply them.
   std::optional<Piece> take_piece(std::uint64_t size_limit);
   // A message that only raises the watermark, if everything is sent and it trails the commits.
@@ -62,10 +67,12 @@ class ChunkSender final : public WriteObserver {
     Sequence version;  // When the read began. 0 if the chunk held no data.
     ByteRange range;
     std::optional<ReadResult> content;
+    DirtyBlocks::Mask lost_mask = 0;  // See find_lost_block().
   };
 
   void start_read(const std::shared_ptr<ChunkRead>& read, IoTicket ticket);
   static void skip_zero_blocks(ChunkRead& read);
+  static void list_lost_blocks(ChunkRead& read);
   void finish_read(Piece& piece);
   void extend_empty_run(Piece& piece);
   void forget_bad_blocks(ByteRange range);

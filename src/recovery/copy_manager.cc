@@ -137,11 +137,11 @@ void CopyManager::repeat_proposals() {
   }
 }
 
-void CopyManager::handle_message(NodeId sender, const pb::PeerMessage& message) {
+void CopyManager::handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   const auto copy = copies_.find(PairId(message.volume_id()));
   if (copy != copies_.end() && copy->second.get_target_node_id() == sender &&
       copy->second.get_copy_id() == message.exchange_id()) {
-    copy->second.handle_message(message);
+    copy->second.handle_message(message, std::move(payload));
   } else if (message.has_probe_copy()) {
     pb::PeerMessage reply = make_peer_message(PairId(message.volume_id()), message.exchange_id());
     reply.set_end_copy(true);

@@ -23,7 +23,7 @@ class CopyManager {
   void set_compression(bool is_enabled) { context_.compresses_pieces = is_enabled; }
   void apply_grants(const pb::Grants& grants, Time expires_at);
   void update_replica(PairId id);
-  void handle_message(NodeId sender, const pb::PeerMessage& message);
+  void handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_link_change(const PeerLink& link);
   // Call on a new connection to the controller, too.
   void repeat_proposals();

@@ -179,14 +179,16 @@ void CopySource::run_step() {
     }
   }
   // A target with a slow disk answers pings, which must not stop the failure detector for good.
-  if (is_list_requested_ || state_ == State::kFinishing || unacknowledged_bytes_ > 0) {
+  if (is_list_requested_ || state_ == State::kFinishing || unacknowledged_bytes_ > 0 ||
+      (finder_ && finder_->is_busy())) {
     link_->expect_reply();
     schedule_step(kPollInterval);
   }
   if (state_ == State::kIdle) begin_copy(replica);
   if (state_ >= State::kCopying && state_ <= State::kSealed) send_data();
   if (state_ == State::kCopying) throttle_writer(replica);
-  if (state_ == State::kCopying && should_seal(replica) && !wait_for_repairs(replica)) {
+  if (state_ == State::kCopying && should_seal(replica) && !search_next_marked_block() &&
+      !wait_for_repairs(replica)) {
     seal_epoch(replica);
   }
   if (state_ == State::kSealed &&
@@ -265,6 +267,7 @@ void CopySource::send_data() {
       grant_.purpose() != pb::CopyGrant::REMIRROR && state_ < State::kSealing;
   sender_->get_schedule().list_changes();
   request_dirty_list();
+  send_block_query();
   std::uint64_t turn_bytes = 0;
   for (std::uint64_t count = 0; has_grant() && unacknowledged_bytes_ < window_size; ++count) {
     if (count == kMaxTurnPieceCount || turn_bytes >= kMaxTurnSize)
@@ -273,6 +276,7 @@ void CopySource::send_data() {
     sender_->read_ahead(std::min(window_size, kMaxReadAheadSize),
                         context_.read_queues.select_queue(is_background));
     if (!next_piece_) {
+      if (search_next_sent_block()) return;
       const bool yields = should_yield();
       if (yields && now < paused_until_)
         return schedule_step(std::min(paused_until_ - now, kPollInterval));
@@ -351,6 +355,44 @@ void CopySource::request_dirty_list() {
   message.set_list_chunks_from(*index);
   send_message(message);
   is_list_requested_ = true;
+}
+
+// The block in the reply is paid for in advance.
+void CopySource::send_block_query() {
+  if (!finder_ || !finder_->has_unsent_query() || !has_grant()) return;
+  const Time now = context_.runtime.get_time();
+  if (const Duration delay = pacer_.get_delay(now); delay > Duration::zero())
+    return schedule_step(std::min(delay, kPollInterval));
+  pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
+  *message.mutable_block_query() = finder_->take_query();
+  pacer_.charge_message(kBlockSize, now);
+  send_message(message);
+}
+
+// An error marker would destroy the block if the candidate has it.
+bool CopySource::search_next_sent_block() {
+  const std::optional<std::uint64_t> offset = sender_->find_lost_block();
+  if (!finder_ || !offset) return false;
+  if (!finder_->is_busy())
+    finder_->find_block(*offset, [this](const Buffer& data) { sender_->resolve_lost_block(data); });
+  return true;
+}
+
+// A block that is repaired before the seal leaves no mark, which only a pair could remove.
+bool CopySource::search_next_marked_block() {
+  if (!finder_) return false;
+  if (finder_->is_busy()) return true;
+  const std::vector<BadBlock> blocks = context_.store.list_bad_blocks(
+      pair_id_, {next_searched_offset_, kMaxVolumeSize}, kMaxMarksPerPiece);
+  for (const BadBlock& block : blocks) {
+    next_searched_offset_ = block.offset + kBlockSize;
+    if (sender_->get_bad_blocks().contains(block.offset)) continue;
+    finder_->find_block(block.offset, [](const Buffer&) {});
+    return true;
+  }
+  if (blocks.size() < kMaxMarksPerPiece) return false;
+  schedule_step(kNextTurnDelay);
+  return true;
 }
 
 std::optional<ChunkSender::Piece> CopySource::take_piece() {
@@ -463,7 +505,7 @@ void CopySource::complete_copy() {
   flush_store([this] { set_state(State::kComplete); });
 }
 
-void CopySource::handle_message(const pb::PeerMessage& message) {
+void CopySource::handle_message(const pb::PeerMessage& message, Buffer payload) {
   if (state_ == State::kIdle || is_obsolete()) return;
   if (message.has_copy_failure()) {
     failure_ = message.copy_failure();
@@ -472,6 +514,7 @@ void CopySource::handle_message(const pb::PeerMessage& message) {
   }
   if (message.has_chunk_list() && is_list_requested_)
     return handle_chunk_list(message.chunk_list());
+  if (message.has_block_reply() && finder_) finder_->handle_reply(std::move(payload));
   if (message.has_copy_completed() && state_ == State::kFinishing) {
     complete_copy();
   }
@@ -492,6 +535,10 @@ void CopySource::handle_chunk_list(const pb::ChunkList& list) {
     if (list.accepts_compression() && context_.compresses_pieces) compressor_.emplace();
     is_sending_marks_ = list.accepts_marks();
     if (list.accepts_empty_runs()) sender_->enable_empty_runs();
+    if (list.accepts_block_queries()) {
+      finder_ = std::make_unique<LostBlockFinder>(context_.store, context_.replicas,
+                                                  *find_replica(), [this] { schedule_step(); });
+    }
     set_state(State::kCopying);
   }
   schedule_step();
@@ -510,6 +557,8 @@ void CopySource::restart_copy(Duration delay) {
   if (Replica* replica = find_replica()) replica->remove_write_observer(sender_.get());
   attempt_scope_.cancel();
   is_flushing_ = false;
+  finder_.reset();
+  next_searched_offset_ = 0;
   sender_.reset();
   next_piece_.reset();
   next_mark_offset_ = 0;

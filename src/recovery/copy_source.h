@@ -7,6 +7,7 @@
 #include "protocol/recovery.pb.h"
 #include "recovery/chunk_sender.h"
 #include "recovery/delay_prober.h"
+#include "recovery/lost_block_finder.h"
 #include "recovery/pacer.h"
 #include "recovery/piece_compressor.h"
 #include "recovery/write_throttle.h"
@@ -46,7 +47,7 @@ class CopySource {
   // `grant` has the target that the copy was created with.
   void renew_grant(const pb::CopyGrant& grant, Time expires_at);
   void revoke_grant();
-  void handle_message(const pb::PeerMessage& message);
+  void handle_message(const pb::PeerMessage& message, Buffer payload);
   void handle_link_change(const PeerLink& link);
   void schedule_step(Duration delay = Duration::zero());
 
@@ -82,6 +83,10 @@ class CopySource {
   void compress_piece(ChunkSender::Piece& piece);
   void add_origins(pb::CopyData& data);
   void request_dirty_list();
+  void send_block_query();
+  // Both return true while the candidate is being searched for a block that this replica has lost.
+  bool search_next_sent_block();
+  bool search_next_marked_block();
   std::optional<ChunkSender::Piece> take_piece();
   std::optional<ChunkSender::Piece> take_marks();
   [[nodiscard]] bool should_seal(const Replica& replica);
@@ -118,6 +123,8 @@ class CopySource {
   Epoch sealed_epoch_;
   bool is_flushing_ = false;
   std::unique_ptr<ChunkSender> sender_;
+  std::unique_ptr<LostBlockFinder> finder_;  // If the candidate may have such a block.
+  std::uint64_t next_searched_offset_ = 0;   // Among the marks.
   CallbackScope attempt_scope_;
   std::optional<ChunkSender::Piece> next_piece_;
   Time next_piece_due_at_;

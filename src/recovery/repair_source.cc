@@ -36,6 +36,14 @@ BlockMatch match_request(ReplicaTable& replicas, NodeId sender, const pb::PeerMe
                       request.has_uncommitted_write()});
 }
 
+// A former member whose versions prove nothing may still hold the content with the lost checksum.
+bool may_hold_lost_content(ReplicaTable& replicas, const pb::PeerMessage& message) {
+  const Replica* replica = replicas.find_replica(PairId(message.volume_id()));
+  const pb::FetchBlock& request = message.fetch_former_block();
+  return request.lost_checksum() != 0 && replica != nullptr && replica->is_former_member() &&
+         replica->contains({request.offset(), kBlockSize});
+}
+
 // Whether `former` is the member whose removal ended the pair in which the block was found bad.
 bool is_removed_member(const Store& store, const Replica& former, const pb::FetchBlock& request) {
   return !former.get_record().is_unused_copy() &&
@@ -80,7 +88,8 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
               .relay = std::move(relay),
               .message = make_peer_message(PairId(message.volume_id()), message.exchange_id())};
   reply.message.mutable_fetched_block()->set_offset(offset);
-  if (match_request(replicas_, sender, message) == BlockMatch::kNone) {
+  if (match_request(replicas_, sender, message) == BlockMatch::kNone &&
+      !may_hold_lost_content(replicas_, message)) {
     return reply.relay ? reply.relay->send(reply.message) : inbound_.send(sender, reply.message);
   }
   const bool was_marked =
@@ -102,6 +111,11 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
           mark_bad_block(store_, replicas_, replica, block.offset());
         describe_bad_block(store_, replica, get_block_request(message), block);
       }
+    } else if (may_hold_lost_content(replicas_, message) && content.bad_blocks.empty() &&
+               is_lost_content(content.data, message.fetch_former_block().lost_checksum())) {
+      block.set_outcome(pb::FetchedBlock::FOUND);
+      block.set_needs_write(true);
+      replicas_.record_supplied_block(*replicas_.find_replica(PairId(message.volume_id())));
     }
     if (block.outcome() == pb::FetchedBlock::FOUND) reply.payload = std::move(content.data);
     store_.flush([this, reply = std::move(reply)]() mutable {
@@ -112,6 +126,21 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
     });
   };
   store_.read(PairId(message.volume_id()), {offset, kBlockSize}, std::move(queue_block));
+}
+
+void RepairSource::handle_block_query(NodeId sender, const pb::PeerMessage& message) {
+  const PairId id(message.volume_id());
+  const ByteRange range{message.block_query().offset(), kBlockSize};
+  pb::PeerMessage reply = make_peer_message(id, message.exchange_id());
+  reply.set_block_reply(true);
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr || !replica->contains(range)) return inbound_.send(sender, reply);
+  store_.read(id, range,
+              [this, sender, reply,
+               checksum = message.block_query().lost_checksum()](const ReadResult& content) {
+                inbound_.send(sender, reply,
+                              is_lost_content(content.data, checksum) ? content.data : Buffer());
+              });
 }
 
 // The newest reply goes first, because its requester is the likeliest to be still waiting.

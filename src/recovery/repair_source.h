@@ -24,6 +24,8 @@ class RepairSource {
   // The reply takes the same `relay`, which paces its own bytes.
   void handle_request(NodeId sender, const pb::PeerMessage& message,
                       std::shared_ptr<PeerChannel> relay = nullptr);
+  // From the source of a copy, which pays for the reply and waits for it.
+  void handle_block_query(NodeId sender, const pb::PeerMessage& message);
 
  private:
   struct Reply {

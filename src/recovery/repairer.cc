@@ -18,21 +18,25 @@ constexpr Duration kMaxRetryInterval = std::chrono::seconds(4);
 // It doubles for a holder that exceeds it.
 constexpr Duration kAttemptTimeout = std::chrono::seconds(2);
 constexpr Duration kMaxAttemptTimeout = std::chrono::minutes(2);
-// How long a read waits for a former member that may have the block's last copy.
+// How long a read waits for a last copy of its block that the controller does not know of.
 constexpr Duration kLastCopyTimeout = std::chrono::minutes(10);
+constexpr Duration kConfigQueryInterval = std::chrono::seconds(2);
 // Awaited repairs take turns with the others, so there must be few of those.
 constexpr std::size_t kMaxAttemptCount = 64;
 
 }  // namespace
 
 Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                   Pacer& pacer, Replicator& replicator)
+                   Pacer& pacer, Replicator& replicator,
+                   absl::AnyInvocable<void(PairId)> query_config)
     : runtime_(runtime),
       store_(store),
       replicas_(replicas),
       links_(links),
       pacer_(pacer),
       replicator_(replicator),
+      query_config_(std::move(query_config)),
+      query_timer_(runtime),
       request_timer_(runtime) {}
 
 Repairer::~Repairer() {
@@ -99,6 +103,8 @@ void Repairer::confirm_bad_block(const BlockAddress& address, ReadResult content
                                   store_.get_chunk_version(id, offset / kChunkSize));
     }
     return finish_repair(address, true);
+  } else {
+    repair.lost_checksum = content.lost_checksums.front();
   }
   mark_bad_block(store_, replicas_, *replica, offset);
   repair.is_confirmed = true;
@@ -218,6 +224,7 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
     fetch.set_epoch(origin.cutover_epoch);
     fetch.set_committed_sequence(origin.sequence);
     fetch.set_has_uncommitted_write(origin.has_uncommitted_write);
+    fetch.set_lost_checksum(repair.lost_checksum);
     *fetch.mutable_history() = replica.get_history().get_list();
     fetch.set_cutover_epoch(replica.get_record().cutover_epoch());
   }
@@ -259,6 +266,8 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
       return finish_repair(address, true);
     }
     if (block.needs_write()) repair.exact_block = std::move(payload);
+  } else if (is_found && is_lost_content(payload, repair.lost_checksum)) {
+    repair.exact_block = std::move(payload);  // As if the own disk had returned it again.
   } else if (is_found && (block.is_exact() || !block.needs_write())) {
     repair.inexact_block = std::move(payload);
   }
@@ -341,6 +350,33 @@ bool Repairer::awaits_former_member(const Replica& replica, const Repair& repair
   });
 }
 
+bool Repairer::check_last_copy_timeout(PairId id, const Repair& repair) {
+  if (runtime_.get_time() - repair.started_at < kLastCopyTimeout) return false;
+  const auto has_answered = [&](NodeId node_id) {
+    const auto found = repair.requests.find(node_id);
+    return found != repair.requests.end() && found->second.is_answered &&
+           !found->second.link->is_failing();
+  };
+  if (repair.former_member_ids && std::ranges::all_of(*repair.former_member_ids, has_answered))
+    return true;
+  if (queried_ids_.insert(id).second) query_config_(id);
+  if (!query_timer_.is_pending())
+    query_timer_.start(kConfigQueryInterval, [this] { queried_ids_.clear(); });
+  return false;
+}
+
+// An answer from before the timeout may be outdated by then.
+void Repairer::apply_update(const pb::ConfigUpdate& update) {
+  for (const pb::FormerMembers& members : update.former_members()) {
+    const PairId id(members.volume_id());
+    for (auto entry = repairs_.lower_bound({id, 0});
+         entry != repairs_.end() && entry->first.first == id; ++entry) {
+      if (runtime_.get_time() - entry->second.started_at < kLastCopyTimeout) continue;
+      entry->second.former_member_ids.emplace(members.node_ids().begin(), members.node_ids().end());
+    }
+  }
+}
+
 void Repairer::store_block(Replica& replica, std::uint64_t offset, Buffer data) {
   const PairId id = replica.get_id();
   ++repaired_count_;
@@ -385,7 +421,7 @@ void Repairer::handle_missing_block(Replica& replica, Repair& repair, const Requ
     const bool may_survive = is_inherited || outcome == pb::FetchedBlock::INHERITED ||
                              (is_auditing && !repair.is_bad_on_former_member) ||
                              awaits_former_member(replica, repair);
-    if (!may_survive || runtime_.get_time() - repair.started_at >= kLastCopyTimeout) {
+    if (!may_survive || check_last_copy_timeout(id, repair)) {
       if (repair.reports_loss) {
         ++lost_count_;
         spdlog::error("volume {}: the block at offset {} is bad on both replicas",

@@ -3,9 +3,11 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
+#include "protocol/membership.pb.h"
 #include "recovery/pacer.h"
 #include "recovery/snapshot_prober.h"
 #include "replication/replica_table.h"
@@ -23,8 +25,9 @@ class Repairer {
   // The content is empty if the peer has a mark instead.
   using SubstituteHandler = std::function<void(std::uint64_t, Buffer)>;
 
+  // The controller answers `query_config` with an update that has the volume's former members.
   Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,
-           Replicator& replicator);
+           Replicator& replicator, absl::AnyInvocable<void(PairId)> query_config);
   Repairer(const Repairer&) = delete;
   Repairer& operator=(const Repairer&) = delete;
   ~Repairer();
@@ -38,6 +41,7 @@ class Repairer {
   // are under way. A failure counts as a loss only if `is_first_attempt`.
   bool try_repair(Replica& replica, std::uint64_t offset, bool is_first_attempt);
   void handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
+  void apply_update(const pb::ConfigUpdate& update);
 
   [[nodiscard]] std::size_t get_pending_count() const { return repairs_.size(); }
   [[nodiscard]] std::uint64_t get_repaired_count() const { return repaired_count_; }
@@ -76,6 +80,9 @@ class Repairer {
     bool reports_loss = false;
     bool is_bad_on_former_member = false;
     bool is_missing_on_peer = false;
+    std::uint32_t lost_checksum = 0;  // See ReadResult.
+    // The controller's last answer. See pb::FormerMembers.
+    std::optional<std::vector<NodeId>> former_member_ids;
     // The last epoch in which the peer reported an inherited mark on the block.
     Epoch peer_marked_epoch;
     // Content that only a write may store. The removed member's differs by an unacknowledged write.
@@ -102,6 +109,8 @@ class Repairer {
   void adopt_peer_origin(Replica& replica, std::uint64_t offset, const BlockOrigin& origin);
   // Whether a former member that can be reached has yet to answer.
   static bool awaits_former_member(const Replica& replica, const Repair& repair);
+  // Whether the wait for former members is over. It asks the controller which may still return.
+  bool check_last_copy_timeout(PairId id, const Repair& repair);
   // Returns whether it has stored the block.
   bool try_offered_blocks(Replica& replica, Repair& repair);
   void store_block(Replica& replica, std::uint64_t offset, Buffer data);
@@ -116,6 +125,9 @@ class Repairer {
   PeerLinks& links_;
   Pacer& pacer_;
   Replicator& replicator_;
+  absl::AnyInvocable<void(PairId)> query_config_;
+  std::set<PairId> queried_ids_;  // Until query_timer_ expires.
+  Timer query_timer_;
   SnapshotProber snapshot_prober_{store_, replicas_.get_snapshots()};
   std::map<BlockAddress, Repair> repairs_;
   // Of the holders that are slower than kAttemptTimeout.

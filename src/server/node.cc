@@ -64,7 +64,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                              }}),
       replicas_(runtime, store, [this](PairId id) { update_replica(id); }),
       repairer_(runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer(),
-                replicator_),
+                replicator_, [this](PairId id) { controller_.query_configs({id}); }),
       repair_source_(runtime, store, replicas_, inbound_recovery_, rejoin_allowance_.get_pacer()),
       catch_up_(
           runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer(),
@@ -142,6 +142,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
            .on_update =
                [this](const pb::ConfigUpdate& update) {
                  snapshots_.apply_update(update);
+                 repairer_.apply_update(update);
                  placement_.apply_update(update);
                },
            .on_placement_message =
@@ -293,6 +294,7 @@ void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message
   if (message.has_fetch_block() || message.has_fetch_former_block()) {
     return repair_source_.handle_request(sender, message);
   }
+  if (message.has_block_query()) return repair_source_.handle_block_query(sender, message);
   if (message.has_cut_request()) return snapshot_source_.handle_request(sender, message);
   copy_target_.handle_message(sender, message, std::move(payload));
 }
@@ -302,7 +304,7 @@ void Node::handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, 
     return repairer_.handle_reply(sender, message, std::move(payload));
   }
   if (message.has_cut_reply()) return snapshots_.handle_reply(sender, message, std::move(payload));
-  copies_.handle_message(sender, message);
+  copies_.handle_message(sender, message, std::move(payload));
 }
 
 void Node::limit_writes(Replica& replica, std::uint64_t bytes_per_second) {

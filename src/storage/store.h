@@ -158,6 +158,8 @@ struct ReadResult {
   // The offsets in the replica of the blocks that failed their checksum, could not be read, or
   // hold an error marker, in order. They are zero in `data`.
   std::vector<std::uint64_t> bad_blocks;
+  // Set only by Store::read(): for each of those, the checksum of the lost content, or 0.
+  std::vector<std::uint32_t> lost_checksums = {};
 };
 
 // A whole chunk that is durable and belongs to no replica yet. Only the store uses the fields.

@@ -168,9 +168,12 @@ void BlockReader::complete_operation(Operation& operation) {
         result.data.as_string_view().substr(i * kBlockSize, kBlockSize);
     const bool is_bad = block.checksum == kErrorMarker ||
                         (has_data(block.checksum) && block.disk_offset != 0 &&
-                         (block.is_unreadable || (compute_checksum(content) != block.checksum &&
+                         (block.is_unreadable || (!verify_block(content, block.checksum) &&
                                                   !is_bug_injected("ignore_checksum"))));
-    if (is_bad) result.bad_blocks.push_back(operation.offset + i * kBlockSize);
+    if (is_bad) {
+      result.bad_blocks.push_back(operation.offset + i * kBlockSize);
+      result.lost_checksums.push_back(block.checksum);
+    }
     if (is_bad || block.checksum == kZeroBlock) {
       std::memset(result.data.data() + i * kBlockSize, 0, kBlockSize);
     }

@@ -1,6 +1,7 @@
 #include "storage/engine/format.h"
 
 #include <isa-l/crc.h>
+#include <isa-l/crc64.h>
 
 #include <algorithm>
 #include <cstring>
@@ -42,14 +43,27 @@ Checksum compute_superblock_checksum(Superblock superblock) {
                                              : sizeof(Superblock)));
 }
 
+constexpr Checksum avoid_reserved_values(Checksum crc) { return has_data(crc) ? crc : crc + 2; }
+
 }  // namespace
 
 Checksum compute_checksum(std::string_view bytes) {
   work_unit_count += bytes.size() / kBytesPerWorkUnit;
   // ISA-L does not write to its input, and leaves the final inversion to the caller.
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
-  const Checksum crc = ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~0U);
-  return has_data(crc) ? crc : crc + 2;
+  return avoid_reserved_values(~crc32_iscsi(data, static_cast<int>(bytes.size()), ~0U));
+}
+
+// Formats that embed a CRC-64 use other polynomials, or this one in the reflected bit order.
+Checksum compute_block_checksum(std::string_view block) {
+  work_unit_count += block.size() / kBytesPerWorkUnit;
+  const std::uint64_t crc =
+      crc64_jones_norm(0, reinterpret_cast<const unsigned char*>(block.data()), block.size());
+  return avoid_reserved_values(static_cast<Checksum>(crc ^ crc >> 32U));
+}
+
+bool verify_block(std::string_view block, Checksum checksum) {
+  return compute_block_checksum(block) == checksum || compute_checksum(block) == checksum;
 }
 
 bool is_all_zeros(std::string_view bytes) {

@@ -13,7 +13,7 @@
 
 namespace bulkhead::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 3;
+inline constexpr std::uint32_t kFormatVersion = 4;
 inline constexpr std::uint32_t kOldestFormatVersion = 2;
 inline constexpr std::uint64_t kBlocksPerChunk = kChunkSize / kBlockSize;
 inline constexpr std::uint64_t kSuperblockAreaSize = 2 * kBlockSize;
@@ -21,13 +21,18 @@ inline constexpr std::uint64_t kLogAreaCount = 3;
 inline constexpr std::uint64_t kMaxMetadataSize = 256 * kKiB;
 inline constexpr std::uint64_t kMaxCapacity = 512 * kTiB;
 
-// CRC32C, except that two values are reserved for blocks that have no data on disk.
+// Two values are reserved for blocks that have no data on disk.
 using Checksum = std::uint32_t;
 inline constexpr Checksum kErrorMarker = 0;
 inline constexpr Checksum kZeroBlock = 1;
 constexpr bool has_data(Checksum checksum) { return checksum > kZeroBlock; }
-// Never returns a reserved value.
+// Neither returns a reserved value. The first is CRC32C, for the store's own structures.
 Checksum compute_checksum(std::string_view bytes);
+// For tenants' blocks, which often end in their own CRC32C and then all have the same one. This
+// checksum tells their contents apart, so it also identifies a lost block on another replica.
+Checksum compute_block_checksum(std::string_view block);
+// Also accepts the CRC32C that formats 2 and 3 stored.
+bool verify_block(std::string_view block, Checksum checksum);
 bool is_all_zeros(std::string_view bytes);
 
 // An extent is kChunkSize bytes of the data area.

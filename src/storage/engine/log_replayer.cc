@@ -49,7 +49,7 @@ bool load_blocks(const BatchHeader& header, std::string_view bytes, std::vector<
     for (const std::size_t index : list_logged_indexes(record)) {
       const std::string_view block = blocks.substr(0, kBlockSize);
       if (block.empty()) return false;
-      if (compute_checksum(block) == record.checksums[index]) {
+      if (verify_block(block, record.checksums[index])) {
         record.logged_blocks.push_back(Buffer::copy_from(block));
       } else if (is_followed_by_batch(header, bytes)) {
         spdlog::warn("a data block of log batch {} is damaged, and is now a bad block",

@@ -52,7 +52,7 @@ Checksums compute_block_checksums(const Buffer& data) {
   Checksums checksums;
   for (std::size_t offset = 0; offset < data.size(); offset += kBlockSize) {
     const std::string_view block = data.as_string_view().substr(offset, kBlockSize);
-    checksums.push_back(is_all_zeros(block) ? kZeroBlock : compute_checksum(block));
+    checksums.push_back(is_all_zeros(block) ? kZeroBlock : compute_block_checksum(block));
   }
   return checksums;
 }

@@ -154,6 +154,27 @@ TEST_F(InheritedBadBlockTest, ReadWaitsForTheFormerMemberAndKeepsALaterWrite) {
   EXPECT_EQ(read_value(volume_, kSecondBlock), 'b');
 }
 
+TEST_F(InheritedBadBlockTest, ReadWaitsForAsLongAsTheFormerMemberMayReturn) {
+  absent_former_indexes = {1};
+  const PendingRead read = start_read(volume_, kFirstBlock);
+  world.run_for(25min);
+  ASSERT_FALSE(read->has_value());
+  start_server(1);
+  ASSERT_TRUE(world.run_until([&] { return read->has_value(); }, 30s));
+  ASSERT_TRUE((*read)->ok());
+  EXPECT_EQ((**read)->as_string_view(), std::string(kBlockSize, 'a'));
+}
+
+TEST_F(InheritedBadBlockTest, ReadFailsOnceTheFormerMemberHasBeenRemoved) {
+  absent_former_indexes = {1};
+  const PendingRead read = start_read(volume_, kFirstBlock);
+  world.run_for(11min);
+  ASSERT_FALSE(read->has_value());
+  absent_former_indexes.clear();
+  ASSERT_TRUE(world.run_until([&] { return read->has_value(); }, 10s));
+  EXPECT_TRUE(absl::IsDataLoss((*read)->status()));
+}
+
 TEST_F(InheritedBadBlockTest, BlockThatIsBadEverywhereFailsAndKeepsNoFormerMember) {
   corrupt_blocks(1, 'a');
   start_server(1);
@@ -351,9 +372,17 @@ class NeighborOfBadBlockTest : public BadBlockTest {
     remirror_to(2);
     write_cold_blocks(kSecondBlock, 'n');
   }
-  std::optional<char> read_after_damage() {
+  void restart_members() {
     for (const std::size_t index : {0, 2}) {
-      corrupt_blocks(index, 'b');
+      kill_server(index);
+      start_server(index);
+      world.run_for(2s);
+    }
+    ASSERT_TRUE(find_replica(0)->is_paired());
+  }
+  std::optional<char> read_after_damage(char value = 'b') {
+    for (const std::size_t index : {0, 2}) {
+      corrupt_blocks(index, value);
       servers.at(index).shard->get_node()->get_replicas().set_audit(*find_replica(index),
                                                                     pb::AUDIT_READING);
     }
@@ -368,14 +397,32 @@ TEST_F(NeighborOfBadBlockTest, FormerMemberSuppliesTheBlock) {
   EXPECT_EQ(read_value(volume_, kSecondBlock), 'n');
 }
 
-// A known issue: only the versions of whole chunks outlast a restart.
-TEST_F(NeighborOfBadBlockTest, FormerMemberIsExpectedToBeIgnoredAfterBothMembersHaveRestarted) {
-  for (const std::size_t index : {0, 2}) {
-    kill_server(index);
-    start_server(index);
-    world.run_for(2s);
-  }
-  ASSERT_TRUE(find_replica(0)->is_paired());
+TEST_F(NeighborOfBadBlockTest, FormerMemberSuppliesTheBlockAfterBothMembersHaveRestarted) {
+  restart_members();
+  EXPECT_EQ(read_after_damage(), 'b');
+  EXPECT_EQ(read_value(volume_, kSecondBlock), 'n');
+  EXPECT_TRUE(wait_for_release(1));
+}
+
+TEST_F(NeighborOfBadBlockTest, FormerMemberSuppliesTheBlockAfterAllOthersOfItsChunkWereWritten) {
+  for (std::uint64_t offset = kBlockSize; offset < kChunkSize; offset += kBlockSize)
+    ASSERT_TRUE(write_value(volume_, {offset, kBlockSize}, 'n'));
+  world.run_for(10s);
+  ASSERT_GT(get_store(0).get_block_version(kVolumeId, 0), 1);
+  EXPECT_EQ(read_after_damage(), 'b');
+}
+
+TEST_F(NeighborOfBadBlockTest, FormerMemberSuppliesNoOutdatedBlockAfterTheRestart) {
+  write_cold_blocks(kFirstBlock, 'c');
+  restart_members();
+  EXPECT_EQ(read_after_damage('c'), std::nullopt);
+}
+
+// A known issue. The error markers stand for blocks whose checksums identify nothing.
+TEST_F(NeighborOfBadBlockTest, FormerMemberIsExpectedToBeIgnoredForABlockWithoutAChecksum) {
+  restart_members();
+  for (const std::size_t index : {0, 2})
+    get_store(index).repair_blocks(kVolumeId, 0, {Buffer::allocate_zeroed(kBlockSize), {0}});
   const std::optional<char> value = read_after_damage();
   ASSERT_EQ(value.value_or('b'), 'b');
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
@@ -410,11 +457,30 @@ TEST_F(IntactStandbyBlockTest, CopyKeepsItIfTheSourceHasMarkedItsOwn) {
   EXPECT_EQ(read_after_remirror(), 'b');
 }
 
-// A known issue, as above.
-TEST_F(IntactStandbyBlockTest, CopyIsExpectedToOverwriteItIfTheDamageIsFoundAfterTheRestart) {
-  const std::optional<char> value = read_after_remirror();
-  ASSERT_EQ(value.value_or('b'), 'b');
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
+TEST_F(IntactStandbyBlockTest, CopyKeepsItIfTheDamageIsFoundAfterTheRestart) {
+  EXPECT_EQ(read_after_remirror(), 'b');
+  EXPECT_TRUE(is_readable_locally(0, kFirstBlock));
+  EXPECT_TRUE(is_readable_locally(2, kFirstBlock));
+}
+
+TEST_F(IntactStandbyBlockTest, CopyDoesNotKeepItIfItIsOutdated) {
+  write_cold_blocks(kFirstBlock, 'c');
+  for (const std::size_t index : {0, 1}) corrupt_blocks(index, 'c');
+  EXPECT_EQ(read_after_remirror(), std::nullopt);
+}
+
+TEST_F(IntactStandbyBlockTest, LoneCandidateReturnsItAlthoughTheSourceHadMarkedItsOwn) {
+  ASSERT_EQ(read_value(volume_, kFirstBlock), std::nullopt);
+  kill_server(1);
+  world.run_for(2s);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  kill_server(0);
+  commit_epoch(0, 2, {2});
+  commit_epoch(2, 0, {2});
+  world.run_for(100ms);
+  remove_peer(2);
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'b');
 }
 
 TEST_F(BadBlockTest, WithoutTheAuditAPromotedStandbyLosesTheBlock) {

@@ -85,6 +85,13 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
       reply.mutable_lease()->set_heartbeat_number(message.heartbeat().number());
   } else if (message.has_query() && config.is_deleted()) {
     *reply.mutable_update()->add_configs() = config;
+  } else if (const Replica* replica = find_replica(&server - servers.data());
+             message.has_query() && replica != nullptr && replica->is_member() &&
+             replica->get_bad_block_count() > 0) {
+    pb::FormerMembers& members = *reply.mutable_update()->add_former_members();
+    members.set_volume_id(kVolumeId);
+    for (const std::size_t index : absent_former_indexes)
+      members.add_node_ids(servers.at(index).member.node_id());
   } else if (message.has_proposal()) {
     proposals.push_back(message.proposal());
   }

@@ -106,7 +106,8 @@ class ScriptedZone {
   pb::VolumeConfig config;
   pb::SnapshotPlan plan;  // The answer to every SnapshotReport.
   std::vector<pb::Proposal> proposals;
-  std::vector<pb::AbsentNode> absent_nodes;  // In the answer to every registration.
+  std::vector<pb::AbsentNode> absent_nodes;        // In the answer to every registration.
+  std::vector<std::size_t> absent_former_indexes;  // In the answer to a member with bad blocks.
 
  private:
   struct Client {

@@ -48,9 +48,11 @@ class UndecidedBlockTest : public testing::Test, public ScriptedZone {
     servers[0].grants.clear_copies();
     world.run_for(2s);
     strand_write_on_mirror();
-    toggle_damage();
-    servers[0].shard->get_store()->mark_bad_blocks(kVolumeId, {&kRange.offset, 1},
-                                                   {.sequence = Sequence(1)});
+    // An error marker has no checksum, by which node 0 could take the block back.
+    Store& store = *servers[0].shard->get_store();
+    store.repair_blocks(kVolumeId, kRange.offset,
+                        {Buffer::allocate_zeroed(kBlockSize), {kRange.offset}});
+    store.mark_bad_blocks(kVolumeId, {&kRange.offset, 1}, {.sequence = Sequence(1)});
     grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
     ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
     servers[0].grants.clear_copies();

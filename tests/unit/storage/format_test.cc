@@ -13,6 +13,40 @@ namespace {
 
 TEST(FormatTest, ChecksumIsCrc32c) { EXPECT_EQ(compute_checksum("123456789"), 0xe3069283); }
 
+// A block of `value` that ends in the CRC32C of its other bytes, as many file systems write them.
+std::string make_self_checksummed_block(char value) {
+  std::string block(kBlockSize - sizeof(Checksum), value);
+  append_value(block, compute_checksum(block));
+  return block;
+}
+
+TEST(FormatTest, BlockChecksumIsTheFoldedCrc64) {
+  EXPECT_EQ(compute_block_checksum("123456789"), 0x0f509b44);
+}
+
+TEST(FormatTest, BlocksThatEndInTheirCrc32cHaveDifferentChecksums) {
+  const std::string old_block = make_self_checksummed_block('a');
+  const std::string new_block = make_self_checksummed_block('b');
+  ASSERT_EQ(compute_checksum(old_block), compute_checksum(new_block));
+  EXPECT_FALSE(verify_block(old_block, compute_block_checksum(new_block)));
+  EXPECT_TRUE(verify_block(new_block, compute_block_checksum(new_block)));
+  EXPECT_TRUE(verify_block(new_block, compute_checksum(new_block)));
+}
+
+// The checksum is linear, so the result holds for all contents, and for every pair of bits.
+TEST(FormatTest, EveryBitOfABlockChangesItsChecksumDifferently) {
+  std::string block(kBlockSize, 'a');
+  std::set<Checksum> checksums{compute_block_checksum(block)};
+  for (char& byte : block) {
+    for (unsigned bit = 0; bit < 8; ++bit) {
+      byte = static_cast<char>('a' ^ (1U << bit));
+      checksums.insert(compute_block_checksum(block));
+    }
+    byte = 'a';
+  }
+  EXPECT_EQ(checksums.size(), 8 * kBlockSize + 1);
+}
+
 TEST(FormatTest, EveryCapacityHasAValidGeometry) {
   EXPECT_TRUE(rc::check([] {
     const std::uint64_t limit = kMaxCapacity >> *rc::gen::inRange(0, 40);
