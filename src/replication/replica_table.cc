@@ -35,7 +35,15 @@ ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
       change_timer_(runtime),
       allocation_timer_(runtime),
       progress_timer_(runtime) {
-  store_.set_eviction_handler([this] { evict_one_candidate(Eviction::kStandbys); });
+  store_.set_eviction_handler([this] {
+    if (evict_one_candidate(Eviction::kStandbys)) return;
+    // The rows of a candidate that only waits for its reservation belong to the members too.
+    for (const auto& [rank, id] : list_victims(Eviction::kAllCandidates, PairId())) {
+      if (!store_.find_replica(id)->is_reserved &&
+          try_delete_replica(*find_replica(id), Cause::kEviction))
+        return;
+    }
+  });
   store_.set_pool_handlers(
       {.describe_evictable_space = [this] { return describe_evictable_space(); },
        .evict_replica = [this] { return evict_one_candidate(Eviction::kStandbys); },

@@ -76,6 +76,31 @@ TEST_F(StandbySpaceTest, SourceDoesNotSealUntilTheStandbyHasReservedItsSize) {
   EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
 }
 
+TEST_F(StandbySpaceTest, YieldsToAMembersWriteAfterItsPromotionHasFailed) {
+  complete_standby();
+  add_other_member();
+  kill_server(1);
+  world.run_for(100ms);
+  servers[0].grants.clear_copies();
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(2s);
+  ASSERT_FALSE(get_store().find_replica(kVolumeId)->is_reserved);
+  fill_other_member();
+  EXPECT_EQ(find_replica(2), nullptr);
+}
+
+TEST_F(StandbySpaceTest, YieldsToAMembersWriteIfItsRuleChangesToReserved) {
+  complete_standby();
+  add_other_member();
+  pb::VolumeConfig reserved = config;
+  reserved.set_version(config.version() + 1);
+  reserved.mutable_placement_rules()->set_standby(pb::PlacementRules::RESERVED);
+  get_replicas().apply_config(reserved, ReplicaTable::ConfigSource::kController);
+  ASSERT_FALSE(get_store().find_replica(kVolumeId)->is_reserved);
+  fill_other_member();
+  EXPECT_EQ(find_replica(2), nullptr);
+}
+
 TEST_F(StandbySpaceTest, NeverBecomesAMemberWithoutAReservation) {
   complete_standby();
   add_other_member();
