@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "client/config_check.h"
@@ -29,6 +30,8 @@ class SegmentGroup {
   void grant_write_access(std::uint64_t attachment_number);
   SegmentClaim& get_claim() { return claim_; }
   ConfigCheck& get_config_check() { return config_check_; }
+  // Of a snapshot. One answer holds for all segments, so only one of them asks at a time.
+  std::weak_ptr<void>& get_existence_query() { return existence_query_; }
 
   // From now on, no write reaches a segment that has not cut this snapshot.
   void raise_snapshot_id(std::uint64_t snapshot_id);
@@ -51,6 +54,7 @@ class SegmentGroup {
   Status end_status_;
   SegmentClaim claim_{runtime_, sessions_};
   ConfigCheck config_check_{runtime_};
+  std::weak_ptr<void> existence_query_;
   std::uint64_t snapshot_id_ = 0;
   // Any attachment number can be added without an overflow to 0.
   const std::uint64_t client_id_ = runtime_.get_random() / 2 + 1;

@@ -197,10 +197,12 @@ void SnapshotChannel::handle_failure(Route& route, const Status& cause) {
   }
 }
 
-void SnapshotChannel::check_existence() {
+std::weak_ptr<void> SnapshotChannel::check_existence() {
   const bool is_idle =
       std::exchange(last_checked_request_id_, last_request_id_) == last_request_id_;
-  if (!is_idle || ++check_count_ % kIdleCheckPeriod == 0) locate_members();
+  if (is_idle && ++check_count_ % kIdleCheckPeriod != 0) return {};
+  locate_members();
+  return query_;
 }
 
 void SnapshotChannel::add_controllers(std::vector<std::string> addresses) {
@@ -210,7 +212,10 @@ void SnapshotChannel::add_controllers(std::vector<std::string> addresses) {
 }
 
 void SnapshotChannel::locate_members() {
-  if (query_ != nullptr || attachment_.controllers.empty() || !end_status_.ok()) return;
+  const bool is_urgent = failure_count_ > 0;
+  if (attachment_.controllers.empty() || !end_status_.ok()) return;
+  if (query_ != nullptr && (query_->is_sent || is_query_urgent_ || !is_urgent)) return;
+  is_query_urgent_ = is_urgent;
   query_ = std::make_shared<VolumeLocator::Query>();
   query_->volume_id = VolumeId(attachment_.config.volume_id());
   query_->credentials.set_snapshot_id(attachment_.snapshot_id);
@@ -222,7 +227,8 @@ void SnapshotChannel::locate_members() {
     if (config.ok()) apply_members(*config);
   };
   context_.get_locator(attachment_.zone, attachment_.controllers)
-      .locate(query_, /*is_urgent=*/failure_count_ > 0);
+      .locate(query_,
+              is_urgent ? VolumeLocator::Priority::kUrgent : VolumeLocator::Priority::kRoutine);
 }
 
 void SnapshotChannel::apply_members(const pb::VolumeConfig& config) {

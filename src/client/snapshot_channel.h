@@ -32,8 +32,8 @@ class SnapshotChannel {
   void end_attachment(const Status& reason);
   // Asks the controller whether the snapshot still exists, and where it is. Two members that are
   // cut off from the controller together cannot know. While no request is made, most calls do
-  // nothing.
-  void check_existence();
+  // nothing. The result expires once no such question is open.
+  std::weak_ptr<void> check_existence();
   void add_controllers(std::vector<std::string> addresses);
   [[nodiscard]] const std::string& get_zone() const { return attachment_.zone; }
 
@@ -87,6 +87,7 @@ class SnapshotChannel {
   std::uint64_t check_count_ = 0;
   int failure_count_ = 0;  // Since the last completion.
   std::shared_ptr<VolumeLocator::Query> query_;
+  bool is_query_urgent_ = false;
   Status end_status_;
   Timer end_timer_;
 };

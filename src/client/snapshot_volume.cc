@@ -23,7 +23,8 @@ class SnapshotVolume final : public ResumableVolume {
                  SegmentGroup* group)
       : size_(get_snapshot_size(attachment.config)),
         channel_(context, std::move(attachment), std::move(handlers)),
-        deferred_(context.runtime) {
+        deferred_(context.runtime),
+        group_(group) {
     if (group == nullptr) return;
     group->add_end_handler([this](const Status& status) { channel_.end_attachment(status); });
   }
@@ -82,7 +83,11 @@ class SnapshotVolume final : public ResumableVolume {
     deferred_.add(Status(), std::move(on_done));
   }
 
-  void restore_idle_session() override { channel_.check_existence(); }
+  void restore_idle_session() override {
+    if (group_ != nullptr && !group_->get_existence_query().expired()) return;
+    std::weak_ptr<void> query = channel_.check_existence();
+    if (group_ != nullptr) group_->get_existence_query() = std::move(query);
+  }
 
   // A reader has no state, and no session.
   void resume(const pb::SavedVolume&, const PayloadReader&) override {}
@@ -129,6 +134,7 @@ class SnapshotVolume final : public ResumableVolume {
   const std::uint64_t size_;
   SnapshotChannel channel_;
   DeferredCompletions deferred_;
+  SegmentGroup* const group_;  // Null without segments.
 };
 
 }  // namespace

@@ -23,8 +23,8 @@ VolumeLocator::VolumeLocator(Runtime& runtime, Network& network, std::string zon
   budget_.consume(-kCallBurst, runtime.get_time());
 }
 
-void VolumeLocator::locate(const std::shared_ptr<Query>& query, bool is_urgent) {
-  queues_[is_urgent ? 0 : 1].push_back(query);
+void VolumeLocator::locate(const std::shared_ptr<Query>& query, Priority priority) {
+  queues_[static_cast<std::size_t>(priority)].push_back(query);
   if (!timer_.is_pending()) send_queries();
 }
 
@@ -45,6 +45,7 @@ void VolumeLocator::send_queries() {
 }
 
 void VolumeLocator::send_query(const std::shared_ptr<Query>& query) {
+  query->is_sent = true;
   pb::ControllerRequest request;
   request.mutable_volume()->set_volume_id(query->volume_id);
   *request.mutable_locate_volume() = query->credentials;

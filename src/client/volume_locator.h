@@ -14,19 +14,26 @@ namespace bulkhead {
 // to a fixed rate, however many volumes wait.
 class VolumeLocator {
  public:
+  // Queries are sent in this order. A routine query expects no news.
+  enum class Priority { kUrgent, kBackground, kRoutine };
+
   struct Query {
     VolumeId volume_id;
     pb::LocateVolume credentials;
     std::uint64_t known_version = 0;
     bool is_volume_available = false;  // Set by the reply.
+    bool is_sent = false;
     absl::AnyInvocable<void(const Result<pb::VolumeConfig>&)> on_done;
   };
 
   VolumeLocator(Runtime& runtime, Network& network, std::string zone,
                 std::vector<std::string> controllers);
 
-  // Urgent queries go first. The caller cancels a query by dropping it.
-  void locate(const std::shared_ptr<Query>& query, bool is_urgent);
+  // The caller cancels a query by dropping it.
+  void locate(const std::shared_ptr<Query>& query, Priority priority);
+  void locate(const std::shared_ptr<Query>& query, bool is_urgent) {
+    locate(query, is_urgent ? Priority::kUrgent : Priority::kBackground);
+  }
 
  private:
   void send_queries();
@@ -34,7 +41,7 @@ class VolumeLocator {
 
   Runtime& runtime_;
   RpcClient<pb::ControllerRequest, pb::ControllerReply> controller_;
-  std::array<std::deque<std::weak_ptr<Query>>, 2> queues_;  // The urgent one is first.
+  std::array<std::deque<std::weak_ptr<Query>>, 3> queues_;  // By priority.
   TokenBucket budget_;
   Timer timer_;
 };

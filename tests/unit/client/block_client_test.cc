@@ -523,6 +523,41 @@ TEST_F(BlockClientTest, SnapshotEndsAlthoughBothMembersHaveMissedItsDeletion) {
   EXPECT_TRUE(absl::IsPermissionDenied(read({0, kBlockSize}).status()));
 }
 
+TEST_F(BlockClientTest, SegmentsOfASnapshotShareOneCheckOfItsExistence) {
+  constexpr std::uint64_t kSegmentCount = 8;
+  VolumeAttachment attachment{"a", {"controller:1"}, first_.config, {}, /*snapshot_id=*/1};
+  attachment.config.mutable_layout()->set_segment_size_bytes(kVolumeSize / kSegmentCount);
+  attachment.config.mutable_layout()->set_volume_size_bytes(kVolumeSize);
+  located_ = attachment.config;
+  volume_ = client_.open_volume(attachment);
+  ASSERT_TRUE(read({0, kVolumeSize}).ok());
+  world_.run_for(10s);
+  locate_count_ = 0;
+  volume_->restore_idle_session();
+  world_.run_for(1s);
+  EXPECT_EQ(locate_count_, 1);
+}
+
+TEST_F(BlockClientTest, ChecksOfSnapshotsDelayNoQueryThatASessionOrARequestWaitsFor) {
+  std::vector<std::unique_ptr<ResumableVolume>> snapshots;
+  for (int count = 0; count < 500; ++count) {
+    open_snapshot("controller:1");
+    ASSERT_TRUE(read({0, kBlockSize}).ok());
+    volume_->restore_idle_session();
+    snapshots.push_back(std::move(volume_));
+  }
+  first_.can_serve = second_.can_serve = false;
+  located_ = absl::PermissionDeniedError("the attachment has ended");
+  const Time started_at = host_.get_time();
+  volume_ = std::move(snapshots.back());
+  EXPECT_TRUE(absl::IsPermissionDenied(read({0, kBlockSize}).status()));
+  EXPECT_LT(host_.get_time() - started_at, 2s);
+
+  volume_ = open_volume(VolumeId(2));
+  volume_->restore_idle_session();
+  EXPECT_TRUE(world_.run_until([&] { return ended_count_ == 1; }, 1s));
+}
+
 TEST_F(BlockClientTest, FencingFailsPendingAndLaterRequests) {
   first_.config.set_attachment_number(2);
   start_write(0);
