@@ -75,7 +75,8 @@ struct StoredSnapshot {
 
 // In whole chunks, without what a clone still reads from its origin.
 struct SnapshotSizes {
-  // What the snapshots hold, whether or not the head shares it. Writes do not change it.
+  // What the snapshots hold, whether or not the head shares it, without chunks that have no data.
+  // Writes do not change it.
   std::uint64_t held_bytes = 0;
   std::uint64_t unshared_bytes = 0;  // Of the head, which a new snapshot would add.
   // What the snapshots take beyond the replica's size in a copy, which has no origin to share.
@@ -286,7 +287,9 @@ class Store {
   virtual Status create_replica(PairId id, std::uint64_t size, std::string metadata) = 0;
   virtual Status grow_replica(PairId id, std::uint64_t size) = 0;
   // An unreserved replica lies in space that others have provisioned but not written. It can have
-  // no snapshots (kFailedPrecondition). Reserving its size again fails like grow_replica().
+  // no snapshots (kFailedPrecondition), except that one with snapshots and a head that is never
+  // written can give up its reservation. That one is not evicted. Reserving its size again fails
+  // like grow_replica().
   virtual Status set_replica_reserved(PairId id, bool is_reserved) = 0;
   // While there are unreserved replicas, a write, trim or install that may need more than
   // get_unused_bytes() first calls `evict_replica`, repeatedly. That must delete some other
@@ -337,7 +340,7 @@ class Store {
 
   // Snapshots and clones share blocks, and none of these calls takes time that grows with a
   // replica's size. Each that returns an error changes nothing. kResourceExhausted means a lack of
-  // space or one of the limits above.
+  // space or the limit on chains of clones, and kOutOfRange the limit on snapshots.
   //
   // Appends a write of no blocks with the sequence number last_sequence + 1, at which it takes a
   // snapshot of the head. It pins nothing by itself.

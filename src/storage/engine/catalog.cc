@@ -56,7 +56,7 @@ Status make_image_error(ImageId id) {
                     format_volume_id(id.pair_id), id.snapshot_id);
 }
 
-// Deleting an unreserved replica must free all its rows, and a snapshot may have clones.
+// Deleting an unreserved replica must free all rows of its head, and a snapshot may have clones.
 Status make_unreserved_error(PairId id) {
   return make_error(StatusCode::kFailedPrecondition,
                     "the replica of volume {} cannot both be unreserved and have snapshots",
@@ -136,8 +136,15 @@ std::uint64_t Catalog::compute_newly_pinned_bytes(ImageId id, ByteRange range) c
 }
 
 std::uint64_t Catalog::compute_revert_pinned_bytes(ImageId id) const {
-  const std::uint32_t count = get_image(id.pair_id).get_image().counts.row_chunk_count;
-  return (count - std::min(count, get_image(id).get_image().counts.row_chunk_count)) * kChunkSize;
+  const ImageView image = get_image(id);
+  return image.lineage->count_revert_pinned_rows(image.slot) * kChunkSize;
+}
+
+// The rows of a snapshot are pinned, so one with a blank head occupies nobody's space.
+bool Catalog::has_unreserved_replica() const {
+  return std::ranges::any_of(unreserved_ids_, [this](PairId id) {
+    return get_replica(id).lineage->get_images().size() == 1;
+  });
 }
 
 std::uint64_t CatalogEntry::get_used_size() const {
@@ -175,8 +182,12 @@ Status Catalog::validate_record(const Record& record) const {
   const StoredReplica& stored = replica->stored;
   switch (record.type) {
     case RecordType::kGrowReplica:
-      if (record.sequence != 0 && replica->lineage->get_images().size() > 1)
+      // Only one that holds a cut for future clones, and has never been written, may be both.
+      if (record.sequence != 0 && replica->lineage->get_images().size() > 1 &&
+          (stored.last_sequence != 0 ||
+           get_image(record.pair_id).get_image().counts.row_chunk_count > 0)) {
         return make_unreserved_error(record.pair_id);
+      }
       return validate_size(stored, record.range.length, record.sequence == 0);
     case RecordType::kShrinkReplica:
       if (record.range.length % kChunkSize == 0 && record.range.length < stored.size &&
@@ -229,6 +240,11 @@ Status Catalog::validate_image_record(const Record& record) const {
   if (record.type == RecordType::kRepairBlocks) return {};
   if (id.snapshot_id == kOriginSnapshotId) return make_image_error(id);
   const StoredReplica& stored = get_replica(id.pair_id).stored;
+  if (!stored.is_reserved && image.lineage->get_images().size() > 1 &&
+      (record.type == RecordType::kRevertReplica ||
+       (image.slot == kHeadSlot && record.has_blocks()))) {
+    return make_unreserved_error(id.pair_id);
+  }
   switch (record.type) {
     case RecordType::kAddSnapshot:
       return validate_new_snapshot(id.pair_id, make_snapshot(stored, record));
@@ -273,7 +289,7 @@ Status Catalog::validate_new_snapshot(PairId id, const StoredSnapshot& snapshot)
                       format_volume_id(id), snapshot.id);
   }
   if (replica.lineage->get_images().size() > kMaxSnapshotCount) {
-    return make_error(StatusCode::kResourceExhausted,
+    return make_error(StatusCode::kOutOfRange,
                       "volume {} has its limit of {} snapshots, with deleted ones that have clones",
                       format_volume_id(id), kMaxSnapshotCount);
   }
@@ -355,9 +371,9 @@ void Catalog::apply_record(Record record) {
       stored.metadata = std::move(record.metadata);
       return;
     case RecordType::kGrowReplica:
-      return resize_replica(stored, record.range.length, record.sequence == 0);
+      return resize_replica(record.pair_id, stored, record.range.length, record.sequence == 0);
     case RecordType::kShrinkReplica:
-      return resize_replica(stored, record.range.length, stored.is_reserved);
+      return resize_replica(record.pair_id, stored, record.range.length, stored.is_reserved);
     case RecordType::kDeleteReplica:
     case RecordType::kUnlinkReplica:
       return delete_replica(record);
@@ -378,7 +394,7 @@ void Catalog::create_replica(Record record) {
           : ImageView();
   CatalogEntry& replica = replicas_[record.pair_id];
   replica.lineage = &lineages_.create_lineage(origin);
-  resize_replica(replica.stored, record.range.length);
+  resize_replica(record.pair_id, replica.stored, record.range.length);
   replica.stored.metadata = std::move(record.metadata);
   if (origin.lineage == nullptr) return;
   replica.stored.last_sequence = replica.stored.committed_sequence = kOriginVersion;
@@ -388,7 +404,7 @@ void Catalog::delete_replica(const Record& record) {
   auto entry = replicas_.extract(record.pair_id);
   Lineage& lineage = *entry.mapped().lineage;
   const LineageId id = lineage.get_id();
-  resize_replica(entry.mapped().stored, 0);
+  resize_replica(record.pair_id, entry.mapped().stored, 0);
   std::vector<ImageSlot> slots;
   for (const auto& [slot, image] : lineage.get_images()) {
     if (!image.is_deleted) slots.push_back(slot);
@@ -478,11 +494,13 @@ void Catalog::add_log_damage(const Record& record) {
   }
 }
 
-void Catalog::resize_replica(StoredReplica& replica, std::uint64_t size, bool is_reserved) {
+void Catalog::resize_replica(PairId id, StoredReplica& replica, std::uint64_t size,
+                             bool is_reserved) {
   provisioned_bytes_ += get_provisioned_size(size, is_reserved) -
                         get_provisioned_size(replica.size, replica.is_reserved);
-  if (!is_reserved) ++unreserved_count_;
-  if (!std::exchange(replica.is_reserved, is_reserved)) --unreserved_count_;
+  replica.is_reserved = is_reserved;
+  unreserved_ids_.erase(id);
+  if (!is_reserved) unreserved_ids_.insert(id);
   replica_entry_bytes_ += Geometry::compute_replica_entry_size(size) -
                           Geometry::compute_replica_entry_size(replica.size);
   replica.size = size;
@@ -546,7 +564,7 @@ bool Catalog::decode_head(Decoder& decoder) {
     size &= ~kUnreservedFlag;
     if (!validate_size({}, size, is_reserved).ok()) return false;
     StoredReplica& stored = replicas_[id].stored;
-    resize_replica(stored, size, is_reserved);
+    resize_replica(id, stored, size, is_reserved);
     std::uint32_t write_count = 0;
     if (!decoder.read_value(stored.committed_sequence) || !decoder.read_array(stored.metadata) ||
         !decoder.read_value(write_count)) {

@@ -37,7 +37,8 @@ class Catalog {
   [[nodiscard]] const CatalogEntry& get_replica(PairId id) const;
   [[nodiscard]] const std::string& get_node_metadata() const { return node_metadata_; }
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const { return provisioned_bytes_; }
-  [[nodiscard]] bool has_unreserved_replica() const { return unreserved_count_ > 0; }
+  // One that can be evicted.
+  [[nodiscard]] bool has_unreserved_replica() const;
   [[nodiscard]] const std::string& get_scrub_state() const { return scrub_state_; }
   [[nodiscard]] const std::optional<LogDamage>& get_log_damage() const { return log_damage_; }
   [[nodiscard]] LineageTable& get_lineages() { return lineages_; }
@@ -76,7 +77,8 @@ class Catalog {
   void delete_replica(const Record& record);
   void apply_image_record(CatalogEntry& replica, Record& record);
   void apply_lineage_record(Record& record);
-  void resize_replica(StoredReplica& replica, std::uint64_t size, bool is_reserved = true);
+  void resize_replica(PairId id, StoredReplica& replica, std::uint64_t size,
+                      bool is_reserved = true);
   void apply_node_record(Record record);
   void add_log_damage(const Record& record);
 
@@ -89,7 +91,7 @@ class Catalog {
   std::string scrub_state_;
   std::optional<LogDamage> log_damage_;
   std::uint64_t provisioned_bytes_ = 0;
-  std::size_t unreserved_count_ = 0;
+  absl::btree_set<PairId> unreserved_ids_;
   std::uint64_t replica_entry_bytes_ = 0;  // Of a manifest, at most.
 };
 

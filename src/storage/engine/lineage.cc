@@ -31,22 +31,97 @@ ImageView Lineage::find_image(SnapshotId id) {
 std::uint64_t Lineage::count_pinned_rows() const {
   if (images_.empty()) return 0;
   const auto& [slot, image] = *images_.begin();
-  return rows_.size() - (slot == kHeadSlot ? image.counts.row_chunk_count : 0);
+  return rows_.size() - unviewed_row_count_ -
+         (slot == kHeadSlot ? image.counts.row_chunk_count : 0);
 }
 
-SnapshotSizes Lineage::compute_snapshot_sizes() const {
+std::uint64_t Lineage::count_revert_pinned_rows(ImageSlot source) const {
+  std::uint64_t released_count = images_.at(source).counts.row_chunk_count;
+  for (const Layer& layer : layers_)
+    released_count += layer.viewers == ImageSet().set(kHeadSlot) ? layer.row_count : 0;
+  const std::uint64_t count = images_.at(kHeadSlot).counts.row_chunk_count;
+  return count - std::min(count, released_count);
+}
+
+void Lineage::count_unviewed_rows() {
+  unviewed_row_count_ = first_unviewed_chunk_ = 0;
+  for (const Layer& layer : layers_)
+    unviewed_row_count_ += layer.viewers.none() ? layer.row_count : 0;
+}
+
+Lineage::RowMap::const_iterator Lineage::find_unviewed_row() {
+  auto entry = rows_.lower_bound({first_unviewed_chunk_});
+  while (get_layer(entry->first.layer_number).viewers.any()) ++entry;
+  first_unviewed_chunk_ = entry->first.chunk_index;
+  return entry;
+}
+
+std::uint32_t Lineage::find_unviewed_chunk() { return find_unviewed_row()->first.chunk_index; }
+
+void Lineage::free_unviewed_row() {
+  const auto [key, index] = *find_unviewed_row();
+  free_row(key.chunk_index, index);
+}
+
+ImageSet Lineage::list_live_snapshots() const {
   ImageSet snapshots;
   for (const auto& [slot, image] : images_)
     snapshots[slot] = slot != kHeadSlot && !image.is_deleted;
-  SnapshotSizes sizes;
+  return snapshots;
+}
+
+void Lineage::count_empty_row(const Row& row, int sign) {
+  if (row.written_mask == 0 && (empty_row_counts_[row.layer_id] += sign) == 0)
+    empty_row_counts_.erase(row.layer_id);
+}
+
+void Lineage::count_covered_rows(std::uint32_t chunk_index) {
+  count_covered_rows(chunk_index, list_chunk_rows(chunk_index), list_live_snapshots());
+}
+
+void Lineage::count_covered_rows(std::uint32_t chunk_index, const ChunkRows& rows,
+                                 const ImageSet& snapshots) {
+  std::uint32_t count = 0;
+  ImageSet covered;
+  for (const ChunkRow& row : rows) {
+    const ImageSet viewers = get_layer(row.key.layer_number).viewers & snapshots;
+    if (viewers.any() && (viewers & ~covered).none() && table_.get_row(row.index).written_mask != 0)
+      ++count;
+    covered |= viewers;
+  }
+  if (const auto previous = covered_row_counts_.extract(chunk_index))
+    covered_row_count_ -= previous.mapped();
+  if (count > 0) covered_row_counts_[chunk_index] = count;
+  covered_row_count_ += count;
+}
+
+SnapshotSizes Lineage::compute_snapshot_sizes() const {
+  const ImageSet snapshots = list_live_snapshots();
+  std::uint64_t held_count = 0;
+  std::uint64_t unshared_count = 0;
   for (const Layer& layer : layers_) {
+    const auto empty = empty_row_counts_.find(layer.id);
+    const std::uint64_t count =
+        layer.row_count - (empty != empty_row_counts_.end() ? empty->second : 0);
     if ((layer.viewers & snapshots).any()) {
-      sizes.held_bytes += layer.row_count * kChunkSize;
+      held_count += count;
     } else if (layer.viewers[kHeadSlot]) {
-      sizes.unshared_bytes += layer.row_count * kChunkSize;
+      unshared_count += count;
     }
   }
-  return sizes;
+  const std::uint64_t covered_count = std::min(held_count, covered_row_count_);
+  // A copy also stores the origin's chunks that a snapshot reads and the head has replaced.
+  std::uint64_t replaced_count = 0;
+  for (const auto& [slot, image] : images_) {
+    if (!snapshots[slot] || origin_.lineage == nullptr) continue;
+    const std::uint32_t head_count = images_.at(kHeadSlot).counts.row_chunk_count;
+    replaced_count = std::max<std::uint64_t>(
+        replaced_count, std::min(head_count - std::min(head_count, image.counts.row_chunk_count),
+                                 origin_.get_image().counts.data_chunk_count));
+  }
+  return {.held_bytes = (held_count - covered_count) * kChunkSize,
+          .unshared_bytes = (unshared_count + covered_count) * kChunkSize,
+          .copy_pinned_bytes = (count_pinned_rows() + replaced_count) * kChunkSize};
 }
 
 std::uint64_t Lineage::count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks) const {
@@ -114,6 +189,7 @@ void Lineage::add_snapshot(ImageSlot source, StoredSnapshot snapshot) {
   while (images_.contains(slot)) ++slot;
   images_[slot] = {.snapshot = std::move(snapshot), .counts = images_.at(source).counts};
   for (Layer& layer : layers_) layer.viewers.set(slot, layer.viewers[source]);
+  if (source == kHeadSlot && covered_row_count_ > 0) add_unscanned_chunks(kAllChunks);
 }
 
 void Lineage::revert_head(ImageSlot source, Sequence version) {
@@ -121,6 +197,7 @@ void Lineage::revert_head(ImageSlot source, Sequence version) {
   counts = images_.at(source).counts;
   counts.version_floor = version;
   for (Layer& layer : layers_) layer.viewers.set(kHeadSlot, layer.viewers[source]);
+  count_unviewed_rows();
   add_unscanned_chunks(kAllChunks);
 }
 
@@ -128,6 +205,7 @@ void Lineage::remove_image(ImageSlot slot) {
   images_.erase(slot);
   for (Layer& layer : layers_) layer.viewers.reset(slot);
   if (images_.empty()) origin_ = {};
+  count_unviewed_rows();
   add_unscanned_chunks(kAllChunks);
 }
 
@@ -229,6 +307,7 @@ RowIndex Lineage::begin_change(ImageSlot slot, std::uint32_t chunk_index, const 
   RowIndex index = 0;
   if (top.is_exclusive || (top.is_own && is_bug_injected("write_shared_row"))) {
     index = *top.index;
+    count_empty_row(table_.get_row(index), -1);
     if (!top.has_data) table_.reuse_row(index);
   } else {
     owner_.make_room_for_row();
@@ -256,6 +335,11 @@ RowIndex Lineage::begin_change(ImageSlot slot, std::uint32_t chunk_index, const 
 void Lineage::finish_change(ImageSlot slot, RowIndex index, const TopRow& top) {
   if (table_.get_row(index).written_mask == kAllBlocks) table_.set_inherits(index, false);
   const Row& row = table_.get_row(index);
+  count_empty_row(row, 1);
+  if (slot != kHeadSlot || covered_row_counts_.contains(row.chunk_index) ||
+      (top.is_exclusive && !top.has_data && images_.size() > 1)) {
+    count_covered_rows(row.chunk_index);
+  }
   if (const bool has_data = row.written_mask != 0; has_data != top.has_data) {
     images_.at(slot).counts.data_chunk_count += has_data ? 1 : -1;
   }
@@ -335,8 +419,10 @@ std::uint64_t Lineage::get_folded_blocks(const Fold& fold, bool moves_up) const 
 void Lineage::fold_rows(const Fold& fold, bool moves_up, const BlockUpdate& update) {
   const RowIndex target = moves_up ? fold.upper : fold.lower;
   const bool inherits = table_.get_row(fold.lower).inherits;
+  count_empty_row(table_.get_row(target), -1);
   if (table_.get_row(target).written_mask == 0) table_.reuse_row(target);
   set_blocks(target, update, get_folded_blocks(fold, moves_up), true);
+  count_empty_row(table_.get_row(target), 1);
   table_.set_inherits(target, inherits && table_.get_row(target).written_mask != kAllBlocks);
   table_.set_version(target, table_.get_row(fold.upper).version);
   versions_.copy_row(fold.upper, target);
@@ -365,11 +451,12 @@ absl::btree_map<std::uint32_t, std::uint32_t> Lineage::map_redundant_layers() co
 }
 
 Lineage::Garbage Lineage::scan_chunks(ChunkRange chunks, std::size_t row_limit,
-                                      std::size_t fold_limit) const {
+                                      std::size_t fold_limit) {
+  const ImageSet snapshots = list_live_snapshots();
   const auto redundant_layers = map_redundant_layers();
   Garbage garbage{.end_chunk = chunks.end};
   std::size_t row_count = 0;
-  for (auto entry = rows_.lower_bound({chunks.first});
+  for (auto entry = std::as_const(rows_).lower_bound({chunks.first});
        entry != rows_.end() && entry->first.chunk_index < chunks.end;) {
     if (row_count >= row_limit || garbage.folds.size() == fold_limit) {
       garbage.end_chunk = entry->first.chunk_index;
@@ -377,6 +464,7 @@ Lineage::Garbage Lineage::scan_chunks(ChunkRange chunks, std::size_t row_limit,
     }
     const ChunkRows rows = take_chunk_rows(entry);
     row_count += rows.size();
+    count_covered_rows(rows.front().key.chunk_index, rows, snapshots);
     const std::optional<Fold> fold = find_fold(rows);
     if (fold) garbage.folds.push_back(*fold);
     for (const ChunkRow& row : rows) {
@@ -411,7 +499,9 @@ void Lineage::move_row(const ChunkRow& row, std::uint32_t layer_number) {
     return add_unscanned_chunks({row.key.chunk_index, row.key.chunk_index + 1});
   }
   ++layer->row_count;
+  count_empty_row(table_.get_row(row.index), -1);
   table_.set_layer(row.index, layer->id);
+  count_empty_row(table_.get_row(row.index), 1);
   rows_.erase(row.key);
   BULKHEAD_CHECK(rows_.emplace(RowKey{row.key.chunk_index, layer_number}, row.index).second);
   release_layer_row(row.key.layer_number);
@@ -429,11 +519,14 @@ void Lineage::free_row(std::uint32_t chunk_index, RowIndex index) {
   release_layer_row(entry->first.layer_number);
   rows_.erase(entry);
   versions_.clear_row(index);
+  count_empty_row(table_.get_row(index), -1);
   table_.free_row(index);
+  if (covered_row_counts_.contains(chunk_index)) count_covered_rows(chunk_index);
 }
 
 void Lineage::release_layer_row(std::uint32_t number) {
   Layer& layer = access_layer(number);
+  if (layer.viewers.none()) --unviewed_row_count_;
   if (--layer.row_count == 0) layers_.erase(layers_.begin() + (&layer - layers_.data()));
 }
 
@@ -504,6 +597,7 @@ bool Lineage::load_row(std::uint32_t layer_number, RowIndex index, const Row& ro
     layers_.front().row_count = ++counts.row_chunk_count;
     counts.data_chunk_count += row.written_mask != 0 ? 1 : 0;
   }
+  count_empty_row(row, 1);
   loaded_rows_.push_back({row.chunk_index, layer_number, index});
   return row.chunk_index < kAllChunks.end && (row.written_mask != 0 || !row.inherits);
 }
@@ -519,6 +613,7 @@ bool Lineage::finish_loading() {
     rows_.insert(rows_.end(), {{row.chunk_index, row.layer_number}, row.index});
   }
   if (std::exchange(is_of_format2_, false) && rows_.empty()) layers_.clear();
+  count_unviewed_rows();
   std::uint64_t row_count = 0;
   for (const Layer& layer : layers_) row_count += layer.row_count;
   if (layers_.size() > 1 || (!layers_.empty() && layers_.front().viewers.none())) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
@@ -129,10 +130,17 @@ class Lineage {
   }
   // Its lineage is null if there is no such image.
   [[nodiscard]] View find_image(SnapshotId id);
-  // The rows that the head's provisioned size does not cover.
+  // Those of layers without a viewer. They count as free, like the rows of a deleted replica.
+  [[nodiscard]] std::uint64_t get_unviewed_row_count() const { return unviewed_row_count_; }
+  // The lowest chunk with such a row, of which there must be one.
+  std::uint32_t find_unviewed_chunk();
+  void free_unviewed_row();
+  // The rows with a viewer that the head's provisioned size does not cover.
   [[nodiscard]] std::uint64_t count_pinned_rows() const;
   [[nodiscard]] SnapshotSizes compute_snapshot_sizes() const;
-  // An upper bound on what writing or trimming `chunks` adds to those.
+  // What a revert to `source` adds to the pinned rows.
+  [[nodiscard]] std::uint64_t count_revert_pinned_rows(ImageSlot source) const;
+  // An upper bound on what writing or trimming `chunks` adds to them.
   [[nodiscard]] std::uint64_t count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks) const;
 
   // Calls `function(lineage, row_index)` for the rows from which the image reads the chunk, newest
@@ -168,8 +176,10 @@ class Lineage {
   void repair_blocks(ImageSlot slot, const BlockUpdate& update);
 
   // Visits about `row_limit` rows from the start of `chunks`, and finds up to `fold_limit` folds.
+  // It also updates their part of compute_snapshot_sizes().
   [[nodiscard]] Garbage scan_chunks(ChunkRange chunks, std::size_t row_limit,
-                                    std::size_t fold_limit) const;
+                                    std::size_t fold_limit);
+  void add_unscanned_chunks(ChunkRange chunks);
   // Frees the rows that no image reads, and moves rows between layers with the same viewers.
   void collect_rows(ChunkRange chunks);
   [[nodiscard]] std::optional<Fold> find_fold(std::uint32_t chunk_index) const;
@@ -230,7 +240,14 @@ class Lineage {
   void free_unread_rows(std::uint32_t chunk_index);
   void free_row(std::uint32_t chunk_index, RowIndex index);
   void release_layer_row(std::uint32_t number);
-  void add_unscanned_chunks(ChunkRange chunks);
+  void count_unviewed_rows();
+  RowMap::const_iterator find_unviewed_row();
+  [[nodiscard]] ImageSet list_live_snapshots() const;
+  // Adds `sign` to its layer's count of rows without data, if the row is one.
+  void count_empty_row(const Row& row, int sign);
+  void count_covered_rows(std::uint32_t chunk_index, const ChunkRows& rows,
+                          const ImageSet& snapshots);
+  void count_covered_rows(std::uint32_t chunk_index);
 
   LineageId id_;
   LineageTable& owner_;
@@ -241,6 +258,13 @@ class Lineage {
   std::vector<Layer> layers_;           // By number. None is empty.
   std::map<ImageSlot, Image> images_;
   View origin_;
+  std::uint64_t unviewed_row_count_ = 0;
+  std::uint32_t first_unviewed_chunk_ = 0;  // No earlier chunk has such a row.
+  absl::flat_hash_map<std::uint64_t, std::uint32_t> empty_row_counts_;  // By layer id.
+  // By chunk, the rows with data that a live snapshot views, and that are the top row of none. A
+  // fetch leaves them. After a change of the images, the scan corrects these counts.
+  absl::btree_map<std::uint32_t, std::uint32_t> covered_row_counts_;
+  std::uint64_t covered_row_count_ = 0;
   bool is_of_format2_ = false;  // While loading: the counts are not known in advance.
 };
 

@@ -22,6 +22,7 @@ Lineage& LineageTable::create_lineage(ImageView origin) {
 
 void LineageTable::delete_image(ImageView view) {
   view.get_image().is_deleted = true;
+  view.lineage->add_unscanned_chunks(kAllChunks);
   while (view.get_image().is_deleted && view.get_image().clone_count == 0) {
     const ImageView origin = view.lineage->get_origin();
     const bool is_last = view.lineage->get_images().size() == 1;
@@ -59,10 +60,11 @@ std::int64_t LineageTable::count_unpinned_rows(std::span<const Lineage* const> l
     // The head's provisioned size no longer covers its rows.
     if (deletion.deletes_replica) {
       row_count -=
-          static_cast<std::int64_t>(lineage.get_rows().size() - lineage.count_pinned_rows());
+          static_cast<std::int64_t>(lineage.get_rows().size() - lineage.get_unviewed_row_count() -
+                                    lineage.count_pinned_rows());
     }
     for (const Layer& layer : lineage.get_layers()) {
-      if ((layer.viewers & kept_images).none()) row_count += layer.row_count;
+      if (layer.viewers.any() && (layer.viewers & kept_images).none()) row_count += layer.row_count;
     }
     if (const ImageView& origin = lineage.get_origin();
         kept_images.none() && origin.lineage != nullptr)
@@ -78,8 +80,14 @@ std::uint64_t LineageTable::allocate_id() {
 }
 
 void LineageTable::make_room_for_row() {
-  if (table_.has_free_row() || unlinked_ids_.empty()) return;
-  Lineage& lineage = *lineages_.at(*unlinked_ids_.begin());
+  if (table_.has_free_row() || find_collectable_lineage() == nullptr) return;
+  Lineage& lineage = *find_collectable_lineage();
+  // The caller may be changing this lineage. The totals do not include the row.
+  if (!lineage.get_images().empty()) {
+    lineage.free_unviewed_row();
+    if (lineage.get_unviewed_row_count() == 0) unviewed_ids_.erase(lineage.get_id());
+    return;
+  }
   const std::uint32_t chunk_index = lineage.get_rows().begin()->first.chunk_index;
   change_lineage(lineage, [&] { lineage.collect_rows({chunk_index, chunk_index + 1}); });
 }
@@ -94,7 +102,12 @@ void LineageTable::add_to_totals(const Lineage& lineage, int sign) {
   const auto& images = lineage.get_images();
   const bool has_head = !images.empty() && images.begin()->first == kHeadSlot;
   pinned_row_count_ += sign * lineage.count_pinned_rows();
-  if (!images.empty()) live_row_count_ += sign * lineage.get_rows().size();
+  live_row_count_ += sign * (lineage.get_rows().size() - lineage.get_unviewed_row_count());
+  if (sign > 0 && !images.empty() && lineage.get_unviewed_row_count() > 0) {
+    unviewed_ids_.insert(lineage.get_id());
+  } else if (sign > 0) {
+    unviewed_ids_.erase(lineage.get_id());
+  }
   snapshot_count_ += sign * (images.size() - (has_head ? 1 : 0));
 }
 

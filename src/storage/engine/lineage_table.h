@@ -44,14 +44,15 @@ class LineageTable {
   // were deleted. It is negative if clones would pin rows that the heads' sizes cover now.
   [[nodiscard]] static std::int64_t count_unpinned_rows(std::span<const Lineage* const> lineages);
 
-  // A lineage without images that still has rows, or null.
-  [[nodiscard]] const Lineage* find_unlinked_lineage() const {
-    return unlinked_ids_.empty() ? nullptr : find_lineage(*unlinked_ids_.begin());
+  // A lineage with a row that no image views, or null. Those without images come first.
+  [[nodiscard]] Lineage* find_collectable_lineage() const {
+    const auto& ids = unlinked_ids_.empty() ? unviewed_ids_ : unlinked_ids_;
+    return ids.empty() ? nullptr : find_lineage(*ids.begin());
   }
 
   // For Lineage. An id is for a lineage or a layer.
   std::uint64_t allocate_id();
-  // Frees a row of a lineage without images if the table has no free one.
+  // Frees a row that no image views if the table has no free one.
   void make_room_for_row();
   void request_scan(LineageId id) { unscanned_ids_.insert(id); }
 
@@ -77,6 +78,7 @@ class LineageTable {
   BlockVersions versions_;
   std::map<LineageId, std::unique_ptr<Lineage>> lineages_;
   absl::btree_set<LineageId> unlinked_ids_;  // Those without images.
+  absl::btree_set<LineageId> unviewed_ids_;  // The others that have a row without a viewer.
   absl::btree_set<LineageId> unscanned_ids_;
   std::uint64_t next_id_ = 1;
   std::uint64_t pinned_row_count_ = 0;

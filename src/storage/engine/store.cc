@@ -603,9 +603,9 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   void collect_unlinked_rows(ByteRange range) {
     while (pool_member_ &&
            table_.get_used_row_count() + count_chunks(range) > table_.get_row_limit()) {
-      const Lineage* lineage = catalog_.get_lineages().find_unlinked_lineage();
+      Lineage* lineage = catalog_.get_lineages().find_collectable_lineage();
       if (lineage == nullptr) return;
-      const std::uint64_t offset = lineage->get_rows().begin()->first.chunk_index * kChunkSize;
+      const std::uint64_t offset = lineage->find_unviewed_chunk() * kChunkSize;
       submit_record({.type = RecordType::kCollectRows,
                      .pair_id = PairId(lineage->get_id()),
                      .range = {offset, std::min(kForcedCollectionSize, kMaxVolumeSize - offset)}});

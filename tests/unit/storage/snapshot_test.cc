@@ -65,6 +65,50 @@ TEST_F(SnapshotTest, SnapshotTakesASequenceNumberAndPinsOneChunkForEachChangedOn
   EXPECT_EQ(store_.read(kSource, 0, 2), (Tags{2, 1}));
 }
 
+TEST_F(SnapshotTest, ChunksWithoutDataAreNotHeld) {
+  store_->write_zeros(kSource, {0, 3 * kChunkSize});
+  EXPECT_EQ(store_->compute_snapshot_sizes(kSource).unshared_bytes, 5 * kChunkSize);
+  create_snapshot(1);
+  store_.write(kSource, 0, {2});
+  EXPECT_EQ(store_->compute_snapshot_sizes(kSource).held_bytes, 5 * kChunkSize);
+  restart_from_checkpoint();
+  EXPECT_EQ(store_->compute_snapshot_sizes(kSource).held_bytes, 5 * kChunkSize);
+}
+
+TEST_F(SnapshotTest, FetchedSnapshotHoldsEachChunkOnce) {
+  const ImageId id = make_snapshot_id(1);
+  ASSERT_TRUE(
+      store_->add_snapshot(kSource, {.id = id.snapshot_id, .size = kSourceBlocks.length}).ok());
+  for (std::uint64_t index = 0; index < kSourceChunkCount; ++index)
+    store_->install_blocks(id, index * kChunkSize, {Buffer::allocate_zeroed(kBlockSize), {}},
+                           Sequence(1));
+  EXPECT_EQ(store_->compute_snapshot_sizes(kSource).held_bytes, kSourceBlocks.length);
+  restart_from_checkpoint();
+  store_.run_until_idle();
+  EXPECT_EQ(store_->compute_snapshot_sizes(kSource).held_bytes, kSourceBlocks.length);
+  create_snapshot(2);
+  store_.run_until_idle();
+  EXPECT_EQ(store_->compute_snapshot_sizes(kSource).held_bytes, 2 * kSourceBlocks.length);
+}
+
+TEST_F(SnapshotTest, RevertOnAFullStoreReusesTheRowsThatOnlyTheHeadHad) {
+  constexpr std::uint64_t kChunkCount = 64;
+  SimulatedStore store(kChunkCount * kChunkSize);
+  ASSERT_TRUE(store.open().ok());
+  const std::uint64_t size = store->get_capacity();
+  ASSERT_TRUE(store->create_replica(kSource, size, "").ok());
+  ASSERT_TRUE(store->create_snapshot(make_snapshot_id(1), "").ok());
+  for (std::uint64_t tag = 1; tag <= 3; ++tag) {
+    ASSERT_TRUE(store->revert_replica(make_snapshot_id(1)).ok());
+    for (std::uint64_t offset = size; offset > 0; offset -= kChunkSize)
+      store.write(kSource, offset - kChunkSize, Tags(1, tag));
+  }
+  store.flush();
+  ASSERT_TRUE(store.restart().ok());
+  for (std::uint64_t offset = 0; offset < size; offset += kChunkSize)
+    EXPECT_EQ(store.read(kSource, offset, 2), (Tags{3, 0}));
+}
+
 TEST_F(SnapshotTest, PinnedSpaceIsNotAdmitted) {
   create_snapshot(1);
   store_.write(kSource, 0, {2});
@@ -154,7 +198,7 @@ TEST_F(SnapshotTest, RefusesSnapshotsAndClonesBeyondTheLimits) {
     store_.write(kSource, number * kBlockSize, {number});
   }
   EXPECT_TRUE(absl::IsAlreadyExists(store_->create_snapshot(make_snapshot_id(1), "")));
-  EXPECT_TRUE(absl::IsResourceExhausted(store_->create_snapshot(make_snapshot_id(999), "")));
+  EXPECT_TRUE(absl::IsOutOfRange(store_->create_snapshot(make_snapshot_id(999), "")));
   restart_from_checkpoint();
   EXPECT_EQ(store_.read(make_snapshot_id(200), 199 * kBlockSize, 2), (Tags{199, 1}));
 
