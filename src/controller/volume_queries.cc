@@ -1,6 +1,8 @@
 #include "controller/volume_queries.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "controller/segment_rules.h"
 #include "controller/zone_views.h"
@@ -59,10 +61,13 @@ class VolumeMatcher {
       return filter_.label() == label.key() || filter_.label() == label.key() + "=" + label.value();
     });
   }
-  // A host has a volume until the fence of its detach holds.
+  // Both hosts of a migration have the volume, each until the fence of its detach holds.
   [[nodiscard]] bool is_on_host(const pb::VolumeRecord& pair) const {
     const pb::VolumeOperation* fence = find_operation(pair, pb::VolumeOperation::kFence);
+    const pb::Attachment& attachment = pair.attachment();
     return pair.attached_host() == filter_.host() ||
+           (attachment.number() == pair.attachment_number() &&
+            attachment.peer().host() == filter_.host()) ||
            (fence != nullptr && fence->fence().host() == filter_.host());
   }
   [[nodiscard]] bool is_on_server(const pb::VolumeRecord& pair) const {
@@ -79,6 +84,27 @@ class VolumeMatcher {
   const std::vector<NodeId> node_ids_;
   std::size_t examined_count_ = 0;
 };
+
+// A volume's name before any rename, and its id. It does not change between two pages.
+using ListingKey = std::pair<std::string, VolumeId>;
+
+// `text` is "<name> <id>".
+ListingKey parse_listing_key(const std::string& text) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, ' ');
+  std::uint64_t id = 0;
+  return {parts.first, VolumeId(absl::SimpleAtoi(parts.second, &id) ? id : 0)};
+}
+
+// The first key that is not below `key`. A renamed volume also occurs under its present name.
+std::optional<ListingKey> find_listing_key(const VolumeTable::TenantUsage& usage,
+                                           const ListingKey& key) {
+  std::optional<ListingKey> first;
+  for (const auto* keys : {&usage.names_and_ids, &usage.renamed_volumes}) {
+    const auto entry = keys->lower_bound(key);
+    if (entry != keys->end() && (!first || *entry < *first)) first = *entry;
+  }
+  return first;
+}
 
 using Scores = absl::flat_hash_map<VolumeId, double>;
 
@@ -122,9 +148,9 @@ pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& 
   const int page_size = list.page_size() == 0
                             ? kDefaultPageSize
                             : static_cast<int>(std::min(list.page_size(), kMaxPageSize));
-  // The token is "<name>:<tenant>" of the next volume; a name has no colon.
+  // The token is "<key>:<tenant>" of the next volume; a key has no colon.
   const std::size_t colon = list.page_token().find(':');
-  const std::string first_name = list.page_token().substr(0, colon);
+  const ListingKey first_key = parse_listing_key(list.page_token().substr(0, colon));
   std::string first_tenant = colon == std::string::npos ? "" : list.page_token().substr(colon + 1);
   const bool is_one_tenant = !request.is_operator() || !list.filter().tenant().empty();
   if (is_one_tenant)
@@ -135,19 +161,24 @@ pb::VolumePage list_volumes(const ZoneState& zone, const pb::ControllerRequest& 
   page.set_is_incomplete(zone.may_lack_volumes());
   VolumeMatcher matcher(zone, list.filter());
   int segment_count = 0;
+  std::size_t skipped_count = 0;
   const auto& tenants = zone.volumes.get_tenants();
   for (auto tenant = tenants.lower_bound(first_tenant); tenant != tenants.end(); ++tenant) {
     const bool is_first = tenant->first == first_tenant;
     if (!is_first && is_one_tenant) break;
-    const auto& ids = tenant->second.names_and_ids;
-    for (auto entry = ids.lower_bound({is_first ? first_name : "", VolumeId()}); entry != ids.end();
-         ++entry) {
+    for (std::optional<ListingKey> key =
+             find_listing_key(tenant->second, is_first ? first_key : ListingKey());
+         key; key = find_listing_key(tenant->second, {key->first, key->second + 1})) {
       if (page.volumes_size() == page_size || segment_count >= kMaxPageSegmentCount ||
-          matcher.get_examined_count() >= kMaxExaminedPairCount) {
-        page.set_next_page_token(entry->first + ":" + tenant->first);
+          matcher.get_examined_count() + skipped_count >= kMaxExaminedPairCount) {
+        page.set_next_page_token(fmt::format("{} {}:{}", key->first, key->second, tenant->first));
         return page;
       }
-      const pb::VolumeRecord& record = *zone.volumes.find(entry->second);
+      const pb::VolumeRecord& record = *zone.volumes.find(key->second);
+      if (!record.listing_name().empty() && record.listing_name() != key->first) {
+        ++skipped_count;
+        continue;
+      }
       if (!matcher.matches(record)) continue;
       *page.add_volumes() = describe_volume(zone, record, ClientRole::kNone);
       segment_count += page.volumes().rbegin()->segments_size();

@@ -231,6 +231,7 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
     soft_deleted_volumes_.insert(deletion);
   } else if (index == 0) {
     tenant.names_and_ids.emplace(record.name(), id);
+    if (!record.listing_name().empty()) tenant.renamed_volumes.emplace(record.listing_name(), id);
   } else {
     ++later_segment_count_;
   }
@@ -274,6 +275,7 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
   snapshotted_ids_.erase(VolumeId(record.volume_id()));
   TenantUsage& tenant = tenants_[record.tenant()];
   tenant.names_and_ids.erase({record.name(), VolumeId(record.volume_id())});
+  tenant.renamed_volumes.erase({record.listing_name(), VolumeId(record.volume_id())});
   if (!is_soft_deleted(record)) {
     tenant.size_bytes -= get_charged_size(record, get_reserved_size(record));
     tenant.provisioned_bytes -= record.size_bytes();

@@ -65,6 +65,8 @@ class VolumeTable {
     DeletionOrder soft_deleted_volumes;  // The other fields leave them out.
     // A name can occur twice while a follower or a rebuild is part of the way through.
     absl::btree_set<std::pair<std::string, VolumeId>> names_and_ids;
+    // Those of them that have a `listing_name`, by that.
+    absl::btree_set<std::pair<std::string, VolumeId>> renamed_volumes;
     std::uint64_t size_bytes = 0;  // See get_charged_size().
     std::uint64_t provisioned_bytes = 0;
     std::uint64_t pair_count = 0;
