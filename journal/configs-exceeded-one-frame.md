@@ -18,6 +18,6 @@ wait as ids while the connection is full, and no lease overtakes them.
 A larger frame would still have to arrive within one timeout.
 
 **Cost.** The receiver holds and parses a whole message at once. A server of an earlier release still cannot send more than 16 MiB to a
-rebuild, and has to be upgraded then.
+rebuild, and has to be upgraded then. No controller can change that: the old server refuses to send the frame, and its protocol has no way to ask for part of its configs.
 
 **Tests.** `LargeMessageTest`, and `PlacementServiceTest.ReportAboveTheSizeOfAFrameIsApplied`.

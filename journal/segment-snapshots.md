@@ -27,8 +27,8 @@ ahead of later writes anyway; with resets and agent cuts it fails 2 of 836.
   unlabeled copy is safe: a create succeeds only when all members have the label.
 - **1 of 3,000 seeds never completed a create.** etcd was lost when only segment 0 had the label, and another segment then lost a member,
   so no two members could agree on its cut. The cut's id is now part of the history that a cutover passes on, so one member is enough.
-- What remains: if both members of a segment are replaced in that same moment, the snapshot is listed but lacks that segment. It was never
-  reported as created, and can be deleted. No seed has shown it.
+- If both members of a segment were replaced in that same moment, the snapshot was [listed without that segment](rebuild-listed-a-partial-snapshot.md).
+  No seed has shown it.
 
 ## Connections of a reader
 

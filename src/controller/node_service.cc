@@ -172,6 +172,15 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
 bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& registration) const {
   if (registration.mark().incarnation() > node.record.issued_incarnation()) return true;
   if (to_feature_level(registration.feature_level()) > zone_.feature_level) return true;
+  // A rebuild has ended without this node, which may have the only configs of some volumes.
+  if (node.record.is_removed() &&
+      registration.mark().incarnation() > node.record.mark().incarnation() &&
+      registration.mark().incarnation() < node.record.issued_incarnation() &&
+      std::ranges::any_of(registration.volume_ids(), [this](std::uint64_t id) {
+        return zone_.volumes.find(VolumeId(id)) == nullptr;
+      })) {
+    return true;
+  }
   const auto is_later = [this](VolumeId id, std::uint64_t stored_version) {
     // An unconfirmed record is known to be outdated, and its rebuild asks all nodes again.
     if (zone_.volumes.get_unconfirmed_ids().contains(id)) return false;

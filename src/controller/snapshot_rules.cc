@@ -351,8 +351,11 @@ pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,
   for (const pb::HeldSnapshot& held : report.snapshots()) {
     const std::uint64_t id = held.snapshot_id();
     // A segment's cut without a label may be inconsistent, so a rebuild never lists it. If its
-    // create has succeeded, the members of that time hold it with the label.
-    const bool is_surplus = record.has_layout() && !held.has_label() && !is_member(record, node_id);
+    // create has succeeded, the members of that time hold it with the label. An unreported id was
+    // committed, and another segment's label may yet list it.
+    const bool is_surplus = record.has_layout() && !held.has_label() &&
+                            !is_member(record, node_id) &&
+                            std::ranges::count(record.snapshots().unreported_ids(), id) == 0;
     // An id above the version shows that this record is outdated.
     if (id <= version && (is_surplus || is_snapshot_id_known(record.snapshots(), id)) &&
         !is_snapshot_live(record, id))

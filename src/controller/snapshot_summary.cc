@@ -50,6 +50,12 @@ void fill_stored_config(const ZoneState& zone, const pb::VolumeRecord& record,
   }
 }
 
+void mark_snapshot_deleted(pb::SnapshotSummary& summary, std::uint64_t id) {
+  auto& ids = *summary.mutable_live_ids();
+  ids.erase(std::remove(ids.begin(), ids.end(), id), ids.end());
+  summary.add_deleted_ids(id);
+}
+
 void apply_snapshot_summary(const pb::SnapshotSummary& summary, pb::SnapshotCatalog& catalog) {
   catalog.clear_first_known_id();
   *catalog.mutable_known_id_bounds() = summary.known_id_bounds();

@@ -10,6 +10,7 @@ pb::SnapshotSummary summarize_snapshots(const pb::VolumeRecord& volume);
 // The config that a node stores for `record`. Clients and the API get no summary.
 void fill_stored_config(const ZoneState& zone, const pb::VolumeRecord& record,
                         pb::VolumeConfig& config);
+void mark_snapshot_deleted(pb::SnapshotSummary& summary, std::uint64_t id);
 // Removes the deleted snapshots from a catalog that may be older than `summary`, and makes it await
 // the reports of those that it lacks.
 void apply_snapshot_summary(const pb::SnapshotSummary& summary, pb::SnapshotCatalog& catalog);

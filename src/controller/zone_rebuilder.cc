@@ -10,6 +10,7 @@
 #include "controller/rebuild_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/shared_fields.h"
+#include "controller/snapshot_rules.h"
 #include "controller/snapshot_summary.h"
 #include "controller/volume_rules.h"
 #include "coordination/feature_level_monitor.h"
@@ -281,8 +282,11 @@ void ZoneRebuilder::handle_reservation(Connection& connection, NodeId id,
 void ZoneRebuilder::store_records() {
   phase_ = Phase::kStoring;
   retire_replaced_disks();
-  for (const NodeId id : reported_node_ids_) {
-    zone_.nodes.get_node(id).record.set_issued_incarnation(counter_floor_);
+  // A removed node that returns must not be taken for the sign of another loss of etcd.
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    if (reported_node_ids_.contains(id) ||
+        (node.record.is_removed() && node.record.is_unreported()))
+      zone_.nodes.get_node(id).record.set_issued_incarnation(counter_floor_);
   }
   missing_count_ = std::ranges::count_if(
       zone_.nodes.get_nodes(), [this](const auto& entry) { return is_missing(entry.second); });
@@ -459,6 +463,7 @@ void ZoneRebuilder::adopt_latest_change(pb::VolumeRecord& record) const {
 void ZoneRebuilder::settle_volume(VolumeId id, Volume& volume) {
   const VolumeId owner_id = get_owner_id(volume.record);
   if (volume.record.has_layout() && id == owner_id && !volume.record.is_deleted()) {
+    volume.pending_snapshot_id = get_pending_snapshot_id(volume.record);
     adopt_latest_change(volume.record);
   }
   if ((volume.record.has_layout() ? deleted_segmented_ids_ : deleted_ids_).contains(owner_id) ||
@@ -474,6 +479,10 @@ void ZoneRebuilder::confirm_volume(VolumeId id, Volume& volume) {
   record.set_is_unconfirmed(!is_whole_volume_confirmed(volume));
   if (id != get_owner_id(record) || record.is_deleted() || was_deleted(volume)) return;
   claim_name(&record);
+  // A create succeeds only once these members have stored a later config. Another segment's may
+  // have labeled their cut, but nothing shows that all the other cuts still exist.
+  if (volume.pending_snapshot_id != 0 && !record.is_unconfirmed())
+    mark_snapshot_deleted(volume.snapshot_summary, volume.pending_snapshot_id);
   if (volume.snapshot_summary.version() != 0)
     apply_snapshot_summary(volume.snapshot_summary, *record.mutable_snapshots());
   if (record.is_unconfirmed() || record.attachment_secret().empty() || !may_lack_fence(volume))
@@ -551,7 +560,8 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
         record.mutable_snapshots()->set_volume_version(counter_floor_);
     }
     // The evidence for the consistency of its cuts may be lost.
-    if (record.has_layout()) remove_operation(record, pb::VolumeOperation::kSnapshot);
+    if (record.has_layout() && (get_segment_index(record) != 0 || !record.is_unconfirmed()))
+      remove_operation(record, pb::VolumeOperation::kSnapshot);
     if (record.has_snapshots()) {
       record.mutable_snapshots()->clear_first_known_id();
       record.mutable_snapshots()->clear_pending_label();

@@ -37,6 +37,7 @@ class ZoneRebuilder {
     std::set<NodeId> sealed_holder_ids;     // And those whose old disk may have forgotten a seal.
     std::set<NodeId> restarted_holder_ids;  // Their disks may have forgotten a later config.
     pb::SnapshotSummary snapshot_summary;   // The latest.
+    std::uint64_t pending_snapshot_id = 0;  // In the latest config of a first segment.
     // The complete candidates in the epoch of `record`, by source.
     std::map<NodeId, NodeId> candidate_ids;
     bool has_live_segment = false;  // Other than its own pair.

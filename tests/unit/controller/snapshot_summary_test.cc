@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/snapshot_rules.h"
-#include "tests/unit/controller/test_zone.h"
+#include "tests/unit/controller/snapshot_zone.h"
 
 namespace bulkhead {
 namespace {
@@ -106,6 +106,74 @@ TEST_F(SnapshotSummaryTest, UnconfirmedVolumeListsNothing) {
   get_node(NodeId(2)).is_restart = true;
   lose_etcd(read_all_keys());
   EXPECT_EQ(get_code("volume {name: 'v'} list_snapshots: true"), StatusCode::kUnavailable);
+}
+
+// Segment 0 is on nodes 1 and 2, and segment 1 on nodes 3 and 4.
+class InterruptedSegmentSnapshotTest : public SnapshotZoneTest {
+ protected:
+  void report_cut(std::uint64_t node_id, VolumeId pair_id, std::uint64_t snapshot_id) {
+    pb::SnapshotReport& report = get_report(node_id, pair_id);
+    report.clear_snapshots();
+    hold_snapshot(node_id, pair_id, "s", snapshot_id).clear_label();
+    report.mutable_progress()->set_last_snapshot_id(snapshot_id);
+    report.mutable_progress()->mutable_last_snapshot_evidence()->set_client_id(1);
+  }
+  // Every member cuts the snapshot, which the controller then commits. Returns its id.
+  std::uint64_t commit_snapshot() {
+    call_for_volume("volume {name: 'v'} attach_volume {host: 'h' supports_segments: true}");
+    start_call("volume {name: 'v'} change_snapshot {name: 's'}", 2s);
+    world_.run_for(100ms);
+    const std::uint64_t snapshot_id = get_pending_snapshot_id(get_record(id_));
+    for (const std::uint64_t node_id : {1, 2})
+      pending_configs_[node_id] = get_stored_config(node_id);
+    for (const std::uint64_t node_id : {1, 2, 3, 4})
+      report_cut(node_id, id_ + (node_id > 2 ? 1 : 0), snapshot_id);
+    send_reports();
+    world_.run_for(3s);
+    EXPECT_NE(find_snapshot(get_record(id_), snapshot_id), nullptr);
+    reports_.clear();
+    return snapshot_id;
+  }
+  pb::VolumeConfig& get_stored_config(std::uint64_t node_id) {
+    return get_node(NodeId(node_id)).configs.at(id_);
+  }
+  void rebuild_zone() {
+    lose_etcd();
+    EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  }
+
+  const VolumeId id_{
+      call_for_volume("create_volume {name: 'v' size_bytes: 2097152 segment_size_bytes: 1048576}")
+          .config()
+          .volume_id()};
+  std::map<std::uint64_t, pb::VolumeConfig> pending_configs_;  // Of segment 0, by node.
+};
+
+TEST_F(InterruptedSegmentSnapshotTest, FormerMemberKeepsTheOnlyCutUntilALabelIsReported) {
+  const std::uint64_t snapshot_id = commit_snapshot();
+  rebuild_zone();
+  // Node 1 is a former member of segment 1, whose present members have not fetched the cut.
+  report_cut(1, id_ + 1, snapshot_id);
+  world_.run_for(1s);
+  EXPECT_THAT(
+      plan_snapshots(get_record(id_ + 1), NodeId(1), get_report(1, id_ + 1)).deleted_snapshot_ids(),
+      testing::IsEmpty());
+  hold_snapshot(1, id_, "s", snapshot_id);
+  world_.run_for(1s);
+  EXPECT_NE(find_snapshot(get_record(id_), snapshot_id), nullptr);
+}
+
+TEST_F(InterruptedSegmentSnapshotTest, CreateThatTheFirstSegmentKnowsAsPendingIsNotListed) {
+  const std::uint64_t snapshot_id = commit_snapshot();
+  // Only the members of segment 1 have heard of the commit, and no cut of segment 0 is reported.
+  for (const auto& [node_id, config] : pending_configs_) get_stored_config(node_id) = config;
+  rebuild_zone();
+  hold_snapshot(3, id_ + 1, "s", snapshot_id);
+  world_.run_for(1s);
+  EXPECT_THAT(get_record(id_).snapshots().entries(), testing::IsEmpty());
+  EXPECT_THAT(
+      plan_snapshots(get_record(id_ + 1), NodeId(3), get_report(3, id_ + 1)).deleted_snapshot_ids(),
+      ElementsAre(snapshot_id));
 }
 
 }  // namespace
