@@ -43,6 +43,11 @@ class ClientOptions:
     output_path: Path
     is_read_only: bool
     is_destination: bool
+    cells_per_segment: int
+
+    @property
+    def segment_count(self) -> int:
+        return (self.layout.get_cell_count(self.size_bytes) - 1) // self.cells_per_segment + 1
 
 
 def connect_to_export(uri: str) -> Any:
@@ -58,8 +63,9 @@ class Client:
     def __init__(self, options: ClientOptions) -> None:
         self.options = options
         self._should_stop = CONTEXT.RawValue("b", 0)
-        # For each kind, the latest start of a request that has succeeded.
-        self._success_starts = CONTEXT.RawArray("d", len(Kind))
+        # For each kind, the latest start of a request that has succeeded. Then the same for the
+        # reads of each segment.
+        self._success_starts = CONTEXT.RawArray("d", len(Kind) + options.segment_count)
         self._scan_count = CONTEXT.RawValue("i", 0)
         self._should_reconnect = CONTEXT.RawValue("b", 0)
         self._process = CONTEXT.Process(
@@ -70,6 +76,10 @@ class Client:
 
     def has_succeeded_since(self, kind: Kind, start: float) -> bool:
         return bool(self._success_starts[KIND_INDEXES[kind]] > start)
+
+    def list_segments_read_since(self, start: float) -> set[int]:
+        return {index for index, read_start in enumerate(self._success_starts[len(Kind):])
+                if read_start > start}
 
     def request_scan(self) -> None:
         """Makes the client read the whole volume, among its other requests."""
@@ -202,8 +212,12 @@ class Workload:
             operation.values = self.layout.decode_cells(
                 operation.first_cell, len(operation.values), bytes(data))
         if not error_number:
-            index = KIND_INDEXES[operation.kind]
-            self.success_starts[index] = max(self.success_starts[index], operation.start)
+            indexes = {KIND_INDEXES[operation.kind]}
+            if operation.kind == Kind.READ:
+                indexes |= {len(Kind) + cell // self.options.cells_per_segment
+                            for cell in operation.cells}
+            for index in indexes:
+                self.success_starts[index] = max(self.success_starts[index], operation.start)
 
     def open_connections(self) -> None:
         """Then reads the ranges of unanswered updates, which must not change afterwards."""

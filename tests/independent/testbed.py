@@ -95,7 +95,8 @@ class Testbed:
         volume.client = Client(ClientOptions(
             index, self.seed * 1000 + index, volume.uri, volume.attachment, volume.layout,
             volume.size_bytes, self.requests_per_second, volume.queue_depth, should_fill,
-            self.cluster.directory / f"client-{index}.pickle", is_read_only, volume.is_destination))
+            self.cluster.directory / f"client-{index}.pickle", is_read_only, volume.is_destination,
+            self.record.volumes[volume.id].cells_per_segment))
 
     def stop_client(self, volume: Volume) -> None:
         client, volume.client = volume.client, None

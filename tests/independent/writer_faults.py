@@ -37,11 +37,22 @@ def run_client_exit_episode(testbed: Testbed, generator: random.Random) -> None:
                       *choose_flaps(testbed, generator, choose_roles(generator))], generator)
 
 
-def remove_if_awaited(testbed: Testbed, name: str, volumes: list[Volume]) -> None:
-    """Follows the runbook if one of `volumes` needs the server `name` as its witness."""
-    reasons = [testbed.cluster.run_client("volume", "show", volume.id)["health_reason"]
-               for volume in volumes]
-    if any(f"server remove {name} --force" in (reason or "") for reason in reasons):
+def needs_witness(testbed: Testbed, volume_id: str, read_indexes: set[int], name: str,
+                  restarted_name: str) -> bool:
+    """Whether the volume asks for the removal of `name`, and has a pair on the two servers that is
+    not among `read_indexes`, the segments that its writer has read from `restarted_name`."""
+    configuration = testbed.cluster.run_client("volume", "show", volume_id)
+    return (f"server remove {name} --force" in (configuration["health_reason"] or "")
+            and any({pair["primary"], pair["mirror"]} == {name, restarted_name}
+                    for index, pair in enumerate(testbed.list_pairs(configuration))
+                    if index not in read_indexes))
+
+
+def remove_if_awaited(testbed: Testbed, name: str, restarted_name: str,
+                      read_indexes_by_volume: dict[str, set[int]]) -> None:
+    """Follows the runbook if one of the volumes needs the server `name` as its witness."""
+    if any(needs_witness(testbed, volume_id, read_indexes, name, restarted_name)
+           for volume_id, read_indexes in read_indexes_by_volume.items()):
         log_event(f"force the removal of {name}")
         testbed.cluster.run_client("server", "remove", name, "--zone", ZONE, "--force")
 
@@ -54,24 +65,21 @@ def run_departed_writer_episode(testbed: Testbed, generator: random.Random) -> N
     time.sleep(GRANT_SECONDS)
     configuration = testbed.cluster.run_client("volume", "show", volume.id)
     mirror_return_time = math.inf
-    unverified_volumes: list[Volume] = []
-
-    def has_verified_mirror(candidate: Volume) -> bool:
-        """With segments, a successful read may have gone to another pair."""
-        return bool(not testbed.has_segments and candidate.client
-                    and candidate.client.has_succeeded_since(Kind.READ, mirror_return_time))
+    read_indexes_by_volume: dict[str, set[int]] = {}  # Of the volumes whose agent has left.
 
     def remove_writer() -> None:
         if generator.random() < 0.4:
             reconnect_clients(testbed)
         else:
-            unverified_volumes.extend(
-                candidate for candidate in testbed.volumes
-                if candidate.agent == volume.agent and not has_verified_mirror(candidate))
+            for candidate in testbed.volumes:
+                if candidate.agent == volume.agent:
+                    read_indexes_by_volume[candidate.id] = (
+                        candidate.client.list_segments_read_since(mirror_return_time)
+                        if candidate.client else set())
             with interrupt_process(testbed, volume.agent, generator.choice(("kill", "stop"))):
                 pass
 
-    # Only a volume whose agent leaves before it has verified the mirror may need an operator.
+    # Only a pair whose agent leaves before it has verified the mirror may need an operator.
     leaves_early = generator.random() < 0.5
     with contextlib.ExitStack() as primary_outage:
         with interrupt_process(testbed, configuration["mirror"], "pause_and_kill"):
@@ -87,7 +95,8 @@ def run_departed_writer_episode(testbed: Testbed, generator: random.Random) -> N
         time.sleep(3)
         if generator.random() < 0.5:
             testbed.set_budget(DEFAULT_BUDGET)
-            remove_if_awaited(testbed, configuration["primary"], unverified_volumes)
+            remove_if_awaited(testbed, configuration["primary"], configuration["mirror"],
+                              read_indexes_by_volume)
             testbed.expect_service(Kind.WRITE, "an outage of a primary, after its writer has left")
     testbed.set_budget(DEFAULT_BUDGET)
 
