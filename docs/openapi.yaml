@@ -980,7 +980,8 @@ components:
         code:
           enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed,
                  already_exists, conflict, request_too_large, quota_exceeded, zone_full, overloaded,
-                 unavailable, timeout, pending, revision_mismatch, cancelled, data_loss, internal]
+                 throttled, unavailable, timeout, pending, revision_mismatch, cancelled, data_loss,
+                 internal]
         cause: {type: string}
         remedy: {type: string}
     Backup:

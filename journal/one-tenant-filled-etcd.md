@@ -11,12 +11,17 @@ quota, which stops failovers.
 that it rewrites, and refuses a tenant that has passed 1 MiB/s after a burst of 128 MiB. Ending an attachment and deleting a volume are
 charged and never refused. A detach without effect can be refused, or a loop of those would have no limit.
 
-**Rejected.** Charging every published record would let a mass failover use up a tenant's allowance and block its attaches. A 503 would
+That limit was for each tenant, so about a dozen of them could still fill etcd, and its refusal was a 403, which clients take as final. The tenants' backlogs
+now drain at equal rates that add up to at most 4 MiB/s, and a tenant's burst is what the others have left of 512 MiB, but at least 64 KiB. The
+refusal is 429 `throttled` with the delay in `Retry-After`. A migration's handover, and the skip of a lost one, are charged to the volume's tenant.
+A tester of the clients found that the detach of a migration's second host was refused, because it changes no attachment number. It now counts as the end of an attachment.
+
+**Rejected.** One bucket for the zone would let a few tenants fail everybody's calls. Charging every published record would let a mass failover use up a tenant's allowance and block its attaches. A 503 would
 count towards the API's circuit breaker, and so fail other tenants' calls.
 
 **Cost.** Each segment's record still lists the snapshots, so a volume with 1,024 segments and hundreds of snapshots can be changed only
-about once a minute, and gets a snapshot less often. A label that only later segments' servers had stored is lost with etcd. The limit is for
-each tenant, so about a dozen of them at the limit together could still fill etcd.
+about once a minute, and gets a snapshot less often. A label that only later segments' servers had stored is lost with etcd.
 
-**Tests.** `RecordQuotaTest.TenantThatWritesTooMuchToEtcdIsRefusedAloneAndMayStillRelease`, and
+**Tests.** `RecordWriteLimiterTest`, `RecordQuotaTest.MigrationsOfAThrottledTenantEndAndTheirHandoversAreCharged`,
+`RecordQuotaTest.TenantThatWritesTooMuchToEtcdIsRefusedAloneAndMayStillRelease`, and
 `SegmentsTest.OnlyTheFirstSegmentHasTheLabelsAndARebuildKeepsThem`.

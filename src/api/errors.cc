@@ -20,6 +20,9 @@ ApiError to_api_error(const Status& status) {
     return {412, "revision_mismatch", std::move(cause),
             "Read the current revision, and repeat the call with it if the call still applies."};
   }
+  if (get_reason(status) == pb::Error::THROTTLED) {
+    return {429, "throttled", std::move(cause), kRetryRemedy};
+  }
   switch (status.code()) {
     case StatusCode::kInvalidArgument:
       return make_http_error(400, std::move(cause));

@@ -9,6 +9,7 @@
 #include "api/json_reader.h"
 #include "common/injected_bug.h"
 #include "common/names.h"
+#include "protocol/error.h"
 
 namespace bulkhead {
 namespace {
@@ -180,7 +181,8 @@ void ApiService::finish_call(const RoutedCall& call, Result<HttpResponse> result
   const bool is_unauthenticated = result.status().code() == StatusCode::kUnauthenticated;
   HttpResponse response = make_error_response(error);
   if (error.is_retryable()) {
-    const std::uint64_t seconds = 1 + context_.runtime.get_random() % kMaxRetryAfterSeconds;
+    const std::uint64_t seconds = std::max(1U, get_retry_after_seconds(result.status())) +
+                                  context_.runtime.get_random() % kMaxRetryAfterSeconds;
     response.headers.emplace_back("Retry-After", std::to_string(seconds));
   }
   if (is_unauthenticated) response.headers.emplace_back("WWW-Authenticate", "Bearer");

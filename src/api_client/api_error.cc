@@ -32,6 +32,7 @@ constexpr auto kErrorKinds = std::to_array<ErrorKind>({
     {"zone_full", StatusCode::kResourceExhausted,
      "`bulkhead status` shows an operator each zone's space."},
     {"overloaded", StatusCode::kUnavailable, "Run fewer commands at once, or raise --retries."},
+    {"throttled", StatusCode::kUnavailable, "Repeat the command later, or raise --retries."},
     {"unavailable", StatusCode::kUnavailable,
      "Repeat the command later. `bulkhead status` shows an operator the zone's state."},
     {"timeout", StatusCode::kUnavailable,

@@ -175,8 +175,9 @@ void AdminService::create_volume(const AdminCallPointer& call) {
     return snapshots_.wait_for_outcome(
         call, get_owner_id(*existing),
         [this, call, reply = make_volume_reply(request, *existing)](const Status& outcome) {
-          reply_after_confirmation(call,
-                                   outcome.ok() ? Result<pb::ControllerReply>(reply) : outcome);
+          if (!outcome.ok()) return reply_after_confirmation(call, outcome);
+          wait_until_created(call, VolumeId(reply.volume().config().volume_id()),
+                             [this, call, reply] { reply_after_confirmation(call, reply); });
         });
   }
   // A late server may hold a volume of this name, which a blank one would hide.
@@ -220,7 +221,11 @@ void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRe
           release_space();
           snapshots_.wait_for_outcome(call, id, [this, call, id](const Status& outcome) {
             if (!outcome.ok()) return call->send_reply(outcome);
-            call->send_reply(make_volume_reply(call->get_request(), *zone_.volumes.find(id)));
+            wait_until_created(
+                call, id,
+                [call, reply = make_volume_reply(call->get_request(), *zone_.volumes.find(id))] {
+                  call->send_reply(reply);
+                });
           });
           finish_create(*call, reservation);
         });
@@ -333,6 +338,7 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
   std::optional<VolumeName> new_name;
   if (request.has_undelete_volume() || (*planned)->name() != current.name()) {
     new_name.emplace(current.tenant(), (*planned)->name());
+    if (current.listing_name().empty()) (*planned)->set_listing_name(current.name());
     if (const auto pending = claimed_names_.find(*new_name); pending != claimed_names_.end()) {
       return pending->second.push_back(call);
     }
@@ -342,10 +348,11 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
   }
   // What ends an attachment or a volume is never refused. It cannot be repeated without a call that
   // can be.
-  const bool is_release = (request.has_detach_volume() &&
-                           (*planned)->attachment_number() != current.attachment_number() &&
-                           !current.attachment_secret().empty()) ||
-                          (*planned)->is_deleted() ||
+  const bool ends_attachment =
+      request.has_detach_volume() && !current.attachment_secret().empty() &&
+      ((*planned)->attachment_number() != current.attachment_number() ||
+       (*planned)->attachment().has_peer() != current.attachment().has_peer());
+  const bool is_release = ends_attachment || (*planned)->is_deleted() ||
                           (is_soft_deleted(**planned) && !is_soft_deleted(current));
   if (Status status = write_limiter_.check_request(request, runtime_.get_time());
       !status.ok() && !is_release) {
@@ -495,6 +502,14 @@ void AdminService::wait_until_stored(const AdminCallPointer& call, VolumeId id, 
                       });
 }
 
+void AdminService::wait_until_created(const AdminCallPointer& call, VolumeId id,
+                                      const std::function<void()>& on_done) {
+  hints_.store_new_volume(id, runtime_.get_time() + get_wait_timeout(*call),
+                          [call, on_done](const Status& status) {
+                            status.ok() ? on_done() : call->send_reply(status);
+                          });
+}
+
 void AdminService::wait_for_fences(const AdminCallPointer& call, VolumeId id, Callback on_done) {
   wait_for_operation(call, id, pb::VolumeOperation::kFence,
                      [this, call, id, on_done = std::move(on_done)]() mutable {
@@ -570,8 +585,14 @@ void AdminService::raise_attachment_number(const AdminCallPointer& call, VolumeI
       !has_seen_lost_handover(*current, call->get_request().locate_volume())) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this attachment"));
   }
+  // A client takes any other code for the end of its attachment.
+  if (Status status = write_limiter_.check_tenant(current->tenant(), runtime_.get_time());
+      !status.ok()) {
+    return call->send_reply(absl::UnavailableError(status.message()));
+  }
   pb::VolumeRecord record = *current;
   skip_lost_handover(record);
+  write_limiter_.charge_owner(record, zone_.feature_level, runtime_.get_time());
   commit_volume(std::move(record), Priority::kRequest, [this, call] { locate_volume(call); });
 }
 
@@ -606,6 +627,8 @@ void AdminService::grant_write_access(const AdminCallPointer& call,
     pb::VolumeRecord record = current;
     record.set_change_count(current.change_count() + 1);
     swap_migration_roles(record);
+    // It is never refused: a guest waits for it, and the next one needs a call that can be.
+    write_limiter_.charge_owner(record, zone_.feature_level, runtime_.get_time());
     return commit_volume(std::move(record), Priority::kRequest, locate_again);
   }
   if (has_pending_operation(zone_.volumes, current, pb::VolumeOperation::kFence)) {
@@ -644,7 +667,7 @@ void AdminService::handle_kept_copy_call(const AdminCallPointer& call) {
   });
 }
 
-void AdminService::remove_server(const AdminCallPointer& call) {
+void AdminService::remove_server(const AdminCallPointer& call, bool is_known_to_run) {
   const pb::RemoveServer& removal = call->get_request().remove_server();
   std::vector<NodeId> ids = zone_.nodes.list_server_nodes(removal.server_name());
   if (ids.empty()) {
@@ -656,8 +679,18 @@ void AdminService::remove_server(const AdminCallPointer& call) {
   const auto is_down = [this](NodeId id) {
     return zone_.nodes.get_node(id).liveness == Liveness::kDown;
   };
-  if (removal.is_forced() && std::ranges::any_of(ids, is_down) &&
-      std::ranges::any_of(ids, [this](NodeId id) { return zone_.nodes.get_node(id).is_up(); })) {
+  const auto running_id =
+      std::ranges::find_if(ids, [this](NodeId id) { return zone_.nodes.get_node(id).is_up(); });
+  if (removal.is_forced() && std::ranges::any_of(ids, is_down) && running_id != ids.end()) {
+    // The nodes of a server that has failed are not declared down at the same moment.
+    if (!is_known_to_run) {
+      return nodes_.get_channel(*running_id).fence(VolumeId(), [this, call](bool has_answered) {
+        if (has_answered) return remove_server(call, /*is_known_to_run=*/true);
+        call->send_reply(make_error(StatusCode::kUnavailable,
+                                    "it is not known yet whether server {} still runs: retry",
+                                    call->get_request().remove_server().server_name()));
+      });
+    }
     std::erase_if(ids, std::not_fn(is_down));
   }
   std::size_t replica_count = 0;

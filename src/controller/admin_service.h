@@ -52,6 +52,9 @@ class AdminService {
   // Replies with the error unless the volume's record would outlive a loss of etcd.
   void wait_until_stored(const AdminCallPointer& call, VolumeId id, const char* action,
                          const std::function<void()>& on_done);
+  // Likewise for every pair of a new volume.
+  void wait_until_created(const AdminCallPointer& call, VolumeId id,
+                          const std::function<void()>& on_done);
   // Calls back once no earlier attachment, and no pair that a promotion has replaced, can serve.
   void wait_for_fences(const AdminCallPointer& call, VolumeId id, Callback on_done);
   // Replies with the error if the operation fails or stays pending.
@@ -64,7 +67,8 @@ class AdminService {
   // For a client that has seen a lost handover. Then locates the volume again.
   void raise_attachment_number(const AdminCallPointer& call, VolumeId id);
   [[nodiscard]] bool has_latest_attachment(const pb::VolumeRecord& record) const;
-  void remove_server(const AdminCallPointer& call);
+  // `is_known_to_run` means that a node of the server has answered since the call arrived.
+  void remove_server(const AdminCallPointer& call, bool is_known_to_run = false);
   void set_default_layout(const AdminCallPointer& call);
   void synchronize_revocations(const AdminCallPointer& call);
 

@@ -1,6 +1,7 @@
 #include "controller/hint_manager.h"
 
 #include "controller/completion_counter.h"
+#include "controller/segment_rules.h"
 #include "controller/snapshot_summary.h"
 #include "protocol/error.h"
 #include "protocol/segment_layout.h"
@@ -12,6 +13,7 @@ constexpr std::size_t kRequiredCopyCount = 2;
 constexpr Duration kHintRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kHintScanInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxScannedHintCount = 1000;
+constexpr std::size_t kMaxScannedPurgeCount = 4000;
 
 // A record that a rebuild has made for a volume's segments may have no members.
 std::set<NodeId> collect_member_ids(const pb::VolumeRecord& record) {
@@ -39,13 +41,39 @@ HintManager::HintManager(Runtime& runtime, ZoneState& zone, NodeService& nodes,
                          ConfigManager& configs)
     : runtime_(runtime), zone_(zone), nodes_(nodes), scan_timer_(runtime) {
   configs.add_observer(scope_.wrap([this](const pb::VolumeRecord& record) {
-    if (record.is_deleted() && get_segment_index(record) == 0) spread_tombstone(record);
+    if (!record.is_deleted()) return;
+    purge_times_[VolumeId(record.volume_id())] = runtime_.get_time();
+    if (get_segment_index(record) == 0) spread_tombstone(record);
   }));
+  for (const VolumeId id : zone_.volumes.get_tombstone_ids())
+    purge_times_.emplace(id, runtime_.get_time());
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    if (node.record.is_replaced()) retired_node_ids_.insert(id);
+  }
   scan_timer_.start(kHintScanInterval, [this] { scan_hints(); });
 }
 
 void HintManager::store_record(VolumeId id, const char* action, Time deadline,
                                const Completion& completion) {
+  store_pair(id, action, /*needs_member=*/false, deadline, completion);
+}
+
+void HintManager::store_new_volume(VolumeId id, Time deadline, const Completion& completion) {
+  const auto outcome = std::make_shared<Status>();
+  CompletionCounter counter([outcome, completion] { completion(*outcome); });
+  for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, *zone_.volumes.find(id))) {
+    store_pair(VolumeId(pair->volume_id()), "create", /*needs_member=*/true, deadline,
+               [outcome, count_down = std::make_shared<Callback>(counter.add_callback())](
+                   const Status& status) {
+                 outcome->Update(status);
+                 (*count_down)();
+               });
+  }
+  counter.finish();
+}
+
+void HintManager::store_pair(VolumeId id, const char* action, bool needs_member, Time deadline,
+                             const Completion& completion) {
   push_to_members(id, [=, this](const MemberAnswers& answers) {
     const pb::VolumeRecord* record = zone_.volumes.find(id);
     if (record == nullptr || answers.stored_ids.size() == kRequiredCopyCount) return completion({});
@@ -55,8 +83,10 @@ void HintManager::store_record(VolumeId id, const char* action, Time deadline,
         choose_holders(*record, kRequiredCopyCount - copy_ids.size(), copy_ids);
     auto on_stored = [=, this, record = *record](const NodeSet& stored_ids) {
       const NodeSet member_ids = collect_member_ids(record);
-      if (is_durable(member_ids, answers, copy_ids.size() + stored_ids.size()))
+      if ((!needs_member || !answers.acknowledged_ids.empty()) &&
+          is_durable(member_ids, answers, copy_ids.size() + stored_ids.size())) {
         return completion({});
+      }
       // A blocked call fails at once, so that it does not occupy one of the API's slots.
       const bool may_progress =
           stored_ids != holder_ids || std::ranges::any_of(member_ids, [&](NodeId member_id) {
@@ -67,8 +97,9 @@ void HintManager::store_record(VolumeId id, const char* action, Time deadline,
         unstored_ids_.insert(id);
         return completion(make_unstored_error(zone_, record, action));
       }
-      runtime_.schedule(kHintRetryDelay,
-                        scope_.wrap([=, this] { store_record(id, action, deadline, completion); }));
+      runtime_.schedule(kHintRetryDelay, scope_.wrap([=, this] {
+        store_pair(id, action, needs_member, deadline, completion);
+      }));
     };
     store_hints(id, holder_ids, std::move(on_stored));
   });
@@ -82,8 +113,7 @@ bool HintManager::is_durable(const NodeSet& member_ids, const MemberAnswers& ans
       std::ranges::none_of(member_ids, [this](NodeId id) { return zone_.has_stopped(id); })) {
     return false;
   }
-  return copy_count >= kRequiredCopyCount || !can_store_hints() ||
-         std::ranges::all_of(member_ids, [&](NodeId id) {
+  return copy_count >= kRequiredCopyCount || std::ranges::all_of(member_ids, [&](NodeId id) {
            return answers.stored_ids.contains(id) || is_out_of_service(id);
          });
 }
@@ -180,6 +210,79 @@ void HintManager::spread_tombstone(const pb::VolumeRecord& record) {
     nodes_.get_channel(id).push_config(VolumeId(record.volume_id()));
 }
 
+void HintManager::Contact::merge(const Contact& other) {
+  synchronized_at = std::min(synchronized_at, other.synchronized_at);
+  down_node_synchronized_at = std::min(down_node_synchronized_at, other.down_node_synchronized_at);
+}
+
+HintManager::Contact HintManager::get_contact(NodeId id) const {
+  if (is_out_of_service(id)) return {};
+  const Time time = nodes_.get_channel(id).get_synchronized_at();
+  return {time, zone_.nodes.get_node(id).liveness == Liveness::kDown ? time : Time::max()};
+}
+
+// No record names the former members of a pair that has moved, so any node may be one.
+HintManager::Contact HintManager::get_holder_contact(const pb::VolumeRecord& tombstone,
+                                                     const Contact& zone_contact) const {
+  if (tombstone.were_replicas_created()) return zone_contact;
+  Contact contact;
+  for (const NodeId id : collect_member_ids(tombstone)) contact.merge(get_contact(id));
+  return contact;
+}
+
+void HintManager::scan_tombstones() {
+  if (purge_times_.empty()) return;
+  Contact zone_contact;
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) zone_contact.merge(get_contact(id));
+  for (std::size_t count = std::min(purge_times_.size(), kMaxScannedPurgeCount); count > 0;
+       --count) {
+    auto entry = purge_times_.upper_bound(last_purged_id_);
+    if (entry == purge_times_.end()) entry = purge_times_.begin();
+    const auto [id, purged_at] = *entry;
+    last_purged_id_ = id;
+    const pb::VolumeRecord* record = zone_.volumes.find(id);
+    const Contact contact =
+        record != nullptr ? get_holder_contact(*record, zone_contact) : Contact();
+    if (contact.synchronized_at > purged_at) {
+      purge_times_.erase(entry);
+    } else if (contact.down_node_synchronized_at <= purged_at) {
+      add_missing_hints(*record);
+    }
+  }
+}
+
+void HintManager::add_missing_hints(const pb::VolumeRecord& tombstone) {
+  const VolumeId id(tombstone.volume_id());
+  NodeSet holder_ids;
+  if (const auto hints = zone_.hints.get_hints().find(id); hints != zone_.hints.get_hints().end()) {
+    for (const auto& [node_id, size] : hints->second) {
+      // Otherwise it may be a config from before the purge.
+      if (size == make_hint(tombstone).ByteSizeLong()) holder_ids.insert(node_id);
+    }
+  }
+  if (holder_ids.size() >= kRequiredCopyCount) return;
+  store_hints(id, choose_holders(tombstone, kRequiredCopyCount - holder_ids.size(), holder_ids),
+              [](const NodeSet&) {});
+}
+
+// A node that leaves the zone without having registered in this term may have held the hint of any
+// volume with a member that is away.
+void HintManager::replace_unknown_hints() {
+  bool may_have_lost_hints = false;
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    may_have_lost_hints |= node.record.is_replaced() && retired_node_ids_.insert(id).second &&
+                           nodes_.get_channel(id).get_synchronized_at() == Time::min();
+  }
+  if (!may_have_lost_hints) return;
+  for (const auto& [node_id, node] : zone_.nodes.get_nodes()) {
+    if (node.is_up()) continue;
+    for (const VolumeId id : zone_.volumes.get_node_usage(node_id).volume_ids) {
+      const pb::VolumeRecord& record = *zone_.volumes.find(id);
+      if (get_segment_index(record) == 0 && !record.is_unconfirmed()) unstored_ids_.insert(id);
+    }
+  }
+}
+
 // A caller that repeats a pending deletion by name finds no volume, so the zone completes it.
 void HintManager::retry_unstored_records() {
   for (std::size_t count = std::min(unstored_ids_.size(), kMaxScannedHintCount);
@@ -193,7 +296,9 @@ void HintManager::retry_unstored_records() {
 
 void HintManager::scan_hints() {
   scan_timer_.start(kHintScanInterval, [this] { scan_hints(); });
+  replace_unknown_hints();
   retry_unstored_records();
+  scan_tombstones();
   const auto& hints = zone_.hints.get_hints();
   for (std::size_t count = std::min(hints.size(), kMaxScannedHintCount);
        count > 0 && !hints.empty(); --count) {
@@ -225,7 +330,7 @@ void HintManager::release_if_stored(VolumeId id) {
   NodeSet member_ids = collect_member_ids(*record);
   if (record->is_deleted()) {
     // A rebuilt tombstone may not name the last members.
-    if (zone_.may_lack_volumes()) return;
+    if (zone_.may_lack_volumes() || purge_times_.contains(id)) return;
     std::erase_if(member_ids, [this](NodeId node_id) { return is_out_of_service(node_id); });
   }
   const auto can_store = [&](NodeId node_id) {

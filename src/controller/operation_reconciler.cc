@@ -144,15 +144,13 @@ void OperationReconciler::store_fence_hint(const std::shared_ptr<Confirmation>& 
                            scope_.wrap(std::move(on_stored)));
 }
 
-// If no other server can store it, one member is enough while its peer is known to have stopped. A
-// rebuild ends the attachment if it finds only that peer; see ZoneRebuilder::may_lack_fence().
+// A single copy could go back with its disk, and a rebuild could not tell. It is enough only if the
+// peer is lost, because a rebuild then ends the attachment; see ZoneRebuilder::may_lack_fence().
 bool OperationReconciler::is_fence_durable(const Confirmation& confirmation) const {
   const pb::VolumeRecord& record = confirmation.record;
-  if (confirmation.stored_ids.size() != 1 || confirmation.has_hint ||
-      get_segment_index(record) != 0 || !hints_.can_store_hints()) {
-    return true;
-  }
-  return zone_.has_stopped(get_peer_id(record, *confirmation.stored_ids.begin()));
+  return confirmation.stored_ids.size() != 1 || confirmation.has_hint ||
+         get_segment_index(record) != 0 ||
+         !zone_.nodes.is_in_service(get_peer_id(record, *confirmation.stored_ids.begin()));
 }
 
 // The former pair cannot serve without both of its members.

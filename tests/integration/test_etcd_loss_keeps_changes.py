@@ -1,15 +1,20 @@
 """A fence, an attach, a deletion or a promotion that has succeeded outlives the loss of etcd."""
 
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
 import nbd
 import pytest
 
 from harness import MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+from harness.api import Api
 from harness.etcd_loss import (
     accept_rebuild, list_backup_arguments, list_names, lose_etcd, restore_etcd)
 from harness.nbd_client import poll_command
 
 OLD_BLOCK = generate_data(4096, seed=1)
 NEW_BLOCK = generate_data(4096, seed=2)
+REMEMBERED_TOMBSTONE_COUNT = 1024
 
 
 def create_attached_volume(cluster):
@@ -46,6 +51,8 @@ def test_fenced_host_stays_fenced_without_the_member_that_stored_it(
     stopped_servers = [mirror] if has_second_server else [mirror, spare]
     cluster.stop_processes(*stopped_servers)
     cluster.pause_processes(fenced_agent)
+    if not has_second_server:
+        cluster.cli.run("server", "remove", mirror, "--zone", "a", "--force")
     other_cli.run("volume", "detach", "a/db", "--force")
 
     cluster.kill_processes(primary)
@@ -175,3 +182,66 @@ def test_failed_disk_of_a_running_server_can_be_given_up(start_cluster, tmp_path
                "the disk is down and removed")
     accept_rebuild(cluster)
     cluster.create_volume("db", MIB)
+
+
+def test_fence_outlives_etcd_and_an_old_disk_of_the_only_member_that_stored_it(
+        start_cluster, tmp_path):
+    cluster = start_cluster(servers_per_zone=3)
+    cluster.set_budget("0")  # The mirror stays a member.
+    volume = cluster.create_volume("db", MIB)
+    cluster.attach_volume("db")
+    primary, mirror = volume["primary"], volume["mirror"]
+    (spare,) = set(list_names(cluster, "server")) - {primary, mirror}
+    disk_path = cluster.get_process(primary).data_directory / "disk"
+    cluster.kill_processes(*list_names(cluster, "agent"))
+    cluster.stop_processes(spare, mirror)
+    cluster.stop_processes(primary)
+    subprocess.run(["cp", "--sparse=always", disk_path, tmp_path / "image"], check=True)
+    cluster.start_processes(primary)
+    api = Api.load(cluster.config_path)
+
+    def detach_volume():
+        return api.send("POST", f"/v1/volumes/{volume['id']}/detach", {"force": True})
+
+    def is_waiting_for_a_second_server():
+        response = detach_volume()
+        assert response.status == 503
+        return "another server" in response.body["error"]["cause"]
+
+    wait_until(is_waiting_for_a_second_server, "the primary alone has stored the detach")
+    cluster.start_processes(spare)
+    wait_until(lambda: detach_volume().status == 200, "the host is fenced")
+
+    lose_etcd(cluster)
+    cluster.kill_processes(primary)
+    subprocess.run(["cp", "--sparse=always", tmp_path / "image", disk_path], check=True)
+    restore_etcd(cluster, None, primary, mirror)
+    accept_rebuild(cluster)
+    assert cluster.get_volume("db")["attached_host"] is None
+
+
+def test_purge_outlives_etcd_while_a_former_member_is_away(start_cluster):
+    cluster = start_cluster(servers_per_zone=3)
+    volume = cluster.create_volume("db", MIB)
+    cluster.attach_volume("db")
+    cluster.kill_processes(volume["mirror"])
+    cluster.cli.run("volume", "detach", "a/db")
+    cluster.wait_for_health("db", excluded_server=volume["mirror"], timeout_seconds=120)
+    cluster.cli.run("volume", "delete", "a/db", "--purge")
+    api = Api.load(cluster.config_path)
+
+    def create_and_purge_volume(index):
+        body = {"name": f"later-{index}", "size_bytes": MIB}
+        created = wait_until(lambda: api.send("POST", "/v1/zones/a/volumes", body).body.get("id"),
+                             f"{body} is created")
+        wait_until(lambda: api.send("DELETE", f"/v1/volumes/{created}?purge=true").status < 300,
+                   f"{body} is purged")
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(create_and_purge_volume, range(REMEMBERED_TOMBSTONE_COUNT)))
+
+    lose_etcd(cluster)
+    restore_etcd(cluster, None, volume["mirror"])
+    accept_rebuild(cluster)
+    names = [entry["name"] for entry in cluster.cli.run("volume", "list")["volumes"]]
+    assert not names

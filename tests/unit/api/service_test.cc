@@ -155,6 +155,20 @@ class ApiServiceTest : public testing::Test {
   std::list<Instance> instances_;
 };
 
+TEST_F(ApiServiceTest, ThrottledCallGetsTheControllersDelayAndLeavesTheZoneOpen) {
+  Status& error = controllers_.at("a").error;
+  error = add_retry_after(add_reason(absl::OutOfRangeError("wait"), pb::Error::THROTTLED), 20);
+  for (int index = 0; index < 50; ++index) {
+    const Outcome outcome = send_request(make_create("a"));
+    ASSERT_EQ(outcome.response.status, 429);
+    EXPECT_EQ(outcome.body["error"]["code"], "throttled");
+    EXPECT_THAT(find_header(outcome.response.headers, "Retry-After").value_or(""),
+                testing::AnyOf("20", "21", "22", "23"));
+  }
+  error = Status();
+  EXPECT_EQ(send_request(make_create("a")).response.status, 201);
+}
+
 TEST_F(ApiServiceTest, HungZoneCostsOtherZonesNothingAndRecoversByItself) {
   EXPECT_LT(measure_healthy_zone(), 50ms);
   EXPECT_THAT(retry_after_values_, ElementsAre("1", "2", "3", "4"));

@@ -203,6 +203,48 @@ TEST_F(AdminTest, PagesCoverEveryVolumeOnce) {
   EXPECT_EQ(listed, expected);
 }
 
+TEST_F(AdminTest, RenamesBetweenPagesNeitherHideNorRepeatAVolume) {
+  std::vector<std::uint64_t> expected_ids;
+  for (const char* name : {"b", "c", "d", "e"}) expected_ids.push_back(create_volume(name));
+  const auto rename_volume = [this](const char* name, const char* new_name) {
+    call_for_volume(
+        fmt::format("volume {{name: '{}'}} update_volume {{name: '{}'}}", name, new_name));
+  };
+  std::vector<std::uint64_t> listed_ids;
+  std::string token;
+  const auto list_page = [&] {
+    const pb::VolumePage page =
+        call(fmt::format("list_volumes {{page_size: 1 page_token: '{}'}}", token))->page();
+    for (const pb::Volume& volume : page.volumes())
+      listed_ids.push_back(volume.config().volume_id());
+    token = page.next_page_token();
+  };
+  list_page();
+  rename_volume("e", "a");
+  rename_volume("b", "e");
+  list_page();
+  replace_leader();
+  world_.run_for(3s);
+  rename_volume("c", "f");
+  rename_volume("d", "b");
+  rename_volume("b", "d");
+  while (!token.empty()) list_page();
+  EXPECT_EQ(listed_ids, expected_ids);
+}
+
+TEST_F(AdminTest, FilterByHostListsBothHostsOfAMigration) {
+  create_volume("v");
+  call_for_volume("volume {name: 'v'} attach_volume {host: 's' agent_id: 'a'}");
+  call_for_volume("volume {name: 'v'} attach_volume {host: 'd' agent_id: 'b' is_migration: true}");
+  const auto count_volumes = [this](const char* host) {
+    return call(fmt::format("list_volumes {{filter {{host: '{}'}}}}", host))->page().volumes_size();
+  };
+  EXPECT_EQ(count_volumes("s"), 1);
+  EXPECT_EQ(count_volumes("d"), 1);
+  call_for_volume("volume {name: 'v'} detach_volume {host: 'd' agent_id: 'b'}");
+  EXPECT_EQ(count_volumes("d"), 0);
+}
+
 TEST_F(AdminTest, FloodOfCreatesIsShedAndDelaysNothingElse) {
   const VolumeId id = create_volume("v");
   is_placement_silent_ = true;

@@ -45,6 +45,19 @@ class HintTest : public ZoneTest {
     force_removal(NodeId(1));
     EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   }
+  // Later purges displace the tombstone from the nodes' lists, and `absent_id` has a replica.
+  void expect_purge_to_outlive_etcd(NodeId absent_id) {
+    for (FakeNode& node : nodes_) node.deleted_volume_ids.clear();
+    roll_back_etcd({{kRebuildKey, ""}});
+    world_.run_for(3s);
+    resume_nodes({absent_id});
+    world_.run_for(15s);
+    EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+    EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound);
+    world_.run_for(5s);
+    EXPECT_THAT(get_node(absent_id).configs, testing::IsEmpty());
+    EXPECT_EQ(count_hints(), 0);
+  }
   std::size_t count_hints() {
     std::size_t count = 0;
     for (const FakeNode& node : nodes_) count += node.hints.size();
@@ -105,8 +118,8 @@ TEST_F(HintTest, RebuildEndsAnAttachmentThatALoneServerMayHaveFenced) {
   const pb::VolumeConfig fenced = call_for_volume(kAttach).config();
   cut_off_nodes({3, 4});
   stop_node(NodeId(2));
+  force_removal(NodeId(2));
   call_for_volume(kFence);
-  EXPECT_EQ(get_reason(call(kAttach).status()), pb::Error::OPERATION_PENDING);
   lose_etcd_and_primary({2, 3, 4});
   EXPECT_EQ(locate_attachment(fenced), StatusCode::kPermissionDenied);
   EXPECT_EQ(get_node(NodeId(2)).configs.at(id_).attachment_secret(), "");
@@ -125,6 +138,73 @@ TEST_F(HintTest, FenceOfALoneServerWaitsWhileItsPeerMayRun) {
   resume_nodes({3});
   world_.run_for(3s);
   EXPECT_FALSE(get_volume("v").is_attached());
+}
+
+TEST_F(HintTest, FenceOutlivesEtcdAndAnOldDiskOfTheOnlyMemberThatStoredIt) {
+  const pb::VolumeConfig fenced = call_for_volume(kAttach).config();
+  const pb::VolumeConfig old_config = get_node(NodeId(1)).configs.at(id_);
+  cut_off_nodes({3, 4});
+  stop_node(NodeId(2));
+  EXPECT_EQ(get_reason(call(kFence).status()), pb::Error::OPERATION_PENDING);
+  EXPECT_EQ(get_node(NodeId(1)).configs.at(id_).attachment_secret(), "");
+  resume_nodes({3});
+  world_.run_for(3s);
+  call_for_volume(kFence);
+
+  roll_back_etcd({{kRebuildKey, ""}});
+  get_node(NodeId(1)).configs[id_] = old_config;
+  get_node(NodeId(1)).is_restart = true;
+  world_.run_for(3s);
+  resume_nodes({2, 4});
+  world_.run_for(15s);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(locate_attachment(fenced), StatusCode::kPermissionDenied);
+}
+
+TEST_F(HintTest, CreateWaitsUntilAMemberOfEachSegmentHasStoredIt) {
+  constexpr char kCreate[] =
+      "idempotency_key: 'c' create_volume {name: 's' size_bytes: 2097152 segment_size_bytes: "
+      "1048576}";
+  for (const NodeId id : {NodeId(3), NodeId(4)}) get_node(id).process.pause();
+  EXPECT_EQ(get_reason(call(kCreate).status()), pb::Error::OPERATION_PENDING);
+  EXPECT_EQ(get_reason(call(kCreate).status()), pb::Error::OPERATION_PENDING);
+  resume_nodes({3, 4});
+  world_.run_for(3s);
+  const VolumeId id(call_for_volume(kCreate).config().volume_id());
+  EXPECT_TRUE(get_node(NodeId(3)).configs.contains(id + 1));
+}
+
+TEST_F(HintTest, PurgeOutlivesEtcdWhileAFormerMemberIsAway) {
+  cut_off_nodes({2});
+  get_node(NodeId(1)).propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
+  world_.run_for(2s);
+  call_for_volume(kPurge);
+  world_.run_for(5s);
+  replace_leader();
+  world_.run_for(15s);
+  expect_purge_to_outlive_etcd(NodeId(2));
+}
+
+TEST_F(HintTest, PurgeOutlivesEtcdWhileAMemberOfALaterSegmentIsAway) {
+  call_for_volume(kPurge);
+  call_for_volume("create_volume {name: 'v' size_bytes: 2097152 segment_size_bytes: 1048576}");
+  world_.run_for(1s);
+  cut_off_nodes({4});
+  call_for_volume("volume {name: 'v'} delete_volume {}");
+  world_.run_for(5s);
+  expect_purge_to_outlive_etcd(NodeId(4));
+}
+
+TEST_F(HintTest, AnotherServerTakesTheHintOfAHolderThatTheLeaderHasNeverHeard) {
+  cut_off_nodes({2});
+  call_for_volume(kAttach);
+  const NodeId holder_id(get_node(NodeId(3)).hints.contains(id_) ? 3 : 4);
+  get_node(holder_id).process.power_off();
+  get_leader().process.crash();
+  world_.run_for(20s);
+  force_removal(holder_id);
+  world_.run_for(3s);
+  EXPECT_TRUE(get_node(NodeId(holder_id == 3 ? 4 : 3)).hints.contains(id_));
 }
 
 TEST_F(HintTest, AttachThatNoMemberHasSeenOutlivesEtcd) {

@@ -36,6 +36,16 @@ class RebuildTest : public ZoneTest {
     world_.run_for(15s);
   }
 
+  // The nodes are paused, and removed by force.
+  void accept_rebuild_without(std::initializer_list<std::uint64_t> ids,
+                              std::vector<Etcd::Entry> backup = {}) {
+    world_.run_for(1s);
+    for (const std::uint64_t id : ids) get_node(NodeId(id)).process.pause();
+    lose_etcd(std::move(backup));
+    for (const std::uint64_t id : ids) force_removal(NodeId(id));
+    EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  }
+
   // Node 2 misses the forced detach and the deletion.
   VolumeId delete_attached_volume_behind_the_mirror(std::vector<Etcd::Entry>& backup) {
     const VolumeId id = create_volume("v");
@@ -498,6 +508,55 @@ TEST_F(RebuildTest, OutdatedRecordTakesNoNameForGood) {
     EXPECT_EQ(get_volume("v").config().volume_id(), old_id);
     EXPECT_EQ(get_volume("bad").config().volume_id(), new_id);
   }
+}
+
+TEST_F(RebuildTest, RemovedServerThatReturnsNeedsNoSecondAccept) {
+  create_volume("v");
+  accept_rebuild_without({2});
+  get_node(NodeId(2)).process.resume();
+  world_.run_for(15s);
+  EXPECT_TRUE(get_node(NodeId(2)).has_lease());
+  create_volume("later");
+}
+
+TEST_F(RebuildTest, RemovedServersThatReturnWithAnUnknownVolumeBringItBack) {
+  create_volume("v");
+  const VolumeId id(
+      call_for_volume("create_volume {name: 's' size_bytes: 2097152 segment_size_bytes: 1048576}")
+          .config()
+          .volume_id());
+  world_.run_for(1s);
+  // Only nodes 3 and 4 have "s", and the backup knows them.
+  std::vector<Etcd::Entry> backup = read_all_keys();
+  std::erase_if(backup, [](const Etcd::Entry& entry) {
+    return !entry.key.starts_with(kNodePrefix) && entry.key != kFormatKey;
+  });
+  for (const NodeId node_id : {NodeId(1), NodeId(2)}) get_node(node_id).configs.erase(id);
+  for (const NodeId node_id : {NodeId(3), NodeId(4)}) get_node(node_id).reconnect();
+  world_.run_for(2s);
+  accept_rebuild_without({3, 4}, backup);
+  EXPECT_EQ(get_code("volume {name: 's'} get_volume {}"), StatusCode::kNotFound);
+  for (const NodeId node_id : {NodeId(3), NodeId(4)}) get_node(node_id).process.resume();
+  world_.run_for(20s);
+  EXPECT_EQ(get_volume("s").config().volume_id(), id);
+}
+
+TEST_F(RebuildTest, ForcedRemovalOfAServerThatHasJustFailedTakesAllItsDisks) {
+  constexpr char kRemoval[] =
+      "is_operator: true remove_server {server_name: 'server-4' is_forced: true}";
+  FakeNode& second_disk = nodes_.emplace_back(world_, NodeId(5), "server-4");
+  second_disk.description.set_shard_index(1);
+  second_disk.description.mutable_member()->set_address("server-4:2");
+  second_disk.reconnect();
+  world_.run_for(2s);
+  second_disk.is_stopped = true;
+  world_.run_for(1s);
+  get_node(NodeId(4)).process.power_off();
+  EXPECT_EQ(get_code(kRemoval), StatusCode::kUnavailable);
+  world_.run_for(10s);
+  EXPECT_EQ(get_code(kRemoval), StatusCode::kOk);
+  const NodeTable& nodes = get_leader().controller.get_term()->get_zone().nodes;
+  EXPECT_THAT(nodes.list_server_nodes("server-4"), testing::IsEmpty());
 }
 
 TEST_F(RebuildTest, ForcedRemovalOfARunningServerGivesUpOnlyItsFailedDisk) {
