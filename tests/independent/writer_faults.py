@@ -13,7 +13,7 @@ from independent.faults import (
     DEFAULT_BUDGET, GRANT_SECONDS, Episode, choose_flaps, choose_roles, get_other_agent,
     has_distinct_sockets, interrupt_process, interrupt_roles, run_concurrently)
 from independent.record import Fence, Kind
-from independent.testbed import ZONE, Testbed, Volume, log_event
+from independent.testbed import ZONE, Testbed, log_event
 
 # A restarted server of feature level 2 or lower rejoins without a controller after 5 s.
 UNWITNESSED_REJOIN_SECONDS = 7
