@@ -85,6 +85,14 @@ void read_job_fields(JsonReader& body, pb::BackupRequest& request) {
   }
 }
 
+// A token that one zone accepts can read its backups by a restore anyway. A deletion cannot be
+// undone, so like the calls on tokens it waits for most zones.
+Status check_store_access(const RoutedCall& call, pb::BackupRequest::Action action) {
+  if (action != pb::BackupRequest::DELETE && call.context.revocations->has_read_any_zone())
+    return {};
+  return check_revocations_are_known(call);
+}
+
 void respond_with_job(RoutedCall& call, const Result<const BackupJob*>& job) {
   if (!job.ok()) return call.fail(job.status());
   call.subject_id = (*job)->id;
@@ -124,7 +132,7 @@ Status start_backup_job(const CallPointer& call) {
   JsonReader body = JsonReader::parse(call->request.body);
   read_job_fields(body, backup_call.request);
   BULKHEAD_RETURN_IF_ERROR(body.finish());
-  BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
+  BULKHEAD_RETURN_IF_ERROR(check_store_access(*call, kAction));
   BackupJobs& jobs = *call->context.backup_jobs;
   if (kAction == pb::BackupRequest::CREATE && jobs.find_repeated_job(backup_call) == nullptr)
     return start_snapshot_backup(call, std::move(backup_call));
@@ -140,7 +148,7 @@ Status list_stored_backups(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(backup_call, make_backup_call(*call, pb::BackupRequest::LIST));
   if (const auto id = call->query.find("volume_id"); id != call->query.end())
     BULKHEAD_RETURN_IF_ERROR(set_source_volume(backup_call.request, id->second));
-  BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
+  BULKHEAD_RETURN_IF_ERROR(check_store_access(*call, pb::BackupRequest::LIST));
   return call->context.backup_jobs->start_listing(
       std::move(backup_call), call->deadline,
       forward_errors(call, [](const CallPointer& call, const std::string& json) {
@@ -169,8 +177,8 @@ Status show_backup_job(const CallPointer& call) {
   return {};
 }
 
+// A job exists only once this instance has read a zone's revocations.
 Status cancel_backup_job(const CallPointer& call) {
-  BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
   BULKHEAD_ASSIGN_OR_RETURN(
       job, call->context.backup_jobs->find_job(call->claims, call->path_parameters.at("job_id")));
   call->subject_id = job->id;

@@ -41,6 +41,10 @@ bool RevocationList::has_read_zone(const std::string& zone) const {
   return zones_.at(zone).digest != 0;
 }
 
+bool RevocationList::has_read_any_zone() const {
+  return std::ranges::any_of(zones_, [](const auto& entry) { return entry.second.digest != 0; });
+}
+
 bool RevocationList::has_read_most_zones() const {
   const std::size_t read_count =
       std::ranges::count_if(zones_, [](const auto& entry) { return entry.second.digest != 0; });

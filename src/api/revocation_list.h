@@ -36,6 +36,7 @@ class RevocationList {
   }
   // Whether the zone's copy was read since this instance started.
   [[nodiscard]] bool has_read_zone(const std::string& zone) const;
+  [[nodiscard]] bool has_read_any_zone() const;
   [[nodiscard]] bool has_read_most_zones() const;
 
  private:

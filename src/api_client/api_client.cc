@@ -61,7 +61,8 @@ std::string make_zone_target(std::string_view zone, std::string_view suffix) {
 
 Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClientConfig& config,
                                                      const RetryLimits& limits) {
-  BULKHEAD_ASSIGN_OR_RETURN(tls, TlsContext::load({.ca = config.ca}));
+  BULKHEAD_ASSIGN_OR_RETURN(tls,
+                            TlsContext::load({.ca = config.ca}, TlsContext::Reloading::kOnChange));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create({.busy_poll_limit = Duration::zero()}));
   auto client = std::make_unique<ApiClient>();
   client->config_ = config;

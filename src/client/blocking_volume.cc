@@ -14,7 +14,7 @@ constexpr Duration kSettleTimeout = std::chrono::seconds(1);
 }  // namespace
 
 Result<std::shared_ptr<TlsContext>> load_agent_tls(const TlsFiles& credentials) {
-  BULKHEAD_ASSIGN_OR_RETURN(tls, TlsContext::load(credentials));
+  BULKHEAD_ASSIGN_OR_RETURN(tls, TlsContext::load(credentials, TlsContext::Reloading::kOnChange));
   if (const auto identity = tls->get_identity(); identity && identity->role == Role::kAgent)
     return tls;
   return make_error(StatusCode::kInvalidArgument,

@@ -44,15 +44,25 @@ Result<std::shared_ptr<TlsCredentials>> load_credentials(const TlsFiles& files) 
 
 }  // namespace
 
-Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
-  BULKHEAD_ASSIGN_OR_RETURN(credentials, load_credentials(files));
+Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files, Reloading reloading) {
   auto context = std::make_shared<TlsContext>();
   context->files_ = files;
+  context->reloading_ = reloading;
+  context->write_times_ = context->read_write_times();
+  BULKHEAD_ASSIGN_OR_RETURN(credentials, load_credentials(files));
   context->credentials_ = std::move(credentials);
   return context;
 }
 
-Status TlsContext::reload() {
+TlsContext::WriteTimes TlsContext::read_write_times() const {
+  std::error_code error;  // A missing file has the least time.
+  return {std::filesystem::last_write_time(files_.ca, error),
+          std::filesystem::last_write_time(files_.certificate, error),
+          std::filesystem::last_write_time(files_.key, error)};
+}
+
+Status TlsContext::reload() const {
+  const WriteTimes write_times = read_write_times();
   BULKHEAD_ASSIGN_OR_RETURN(credentials, load_credentials(files_));
   const std::lock_guard lock(mutex_);
   const std::optional<Identity>& previous = credentials_->identity;
@@ -63,6 +73,7 @@ Status TlsContext::reload() {
                       files_.certificate.string(), format_identity(*previous));
   }
   credentials_ = std::move(credentials);
+  write_times_ = write_times;
   return {};
 }
 
@@ -71,7 +82,12 @@ std::optional<Identity> TlsContext::get_identity() const { return get_credential
 WallTime TlsContext::get_expiry() const { return get_credentials()->expires_at; }
 
 std::shared_ptr<TlsCredentials> TlsContext::get_credentials() const {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  if (reloading_ == Reloading::kOnChange && read_write_times() != write_times_) {
+    lock.unlock();
+    reload().IgnoreError();  // The files may be half replaced, so the next call tries again.
+    lock.lock();
+  }
   return credentials_;
 }
 
