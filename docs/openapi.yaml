@@ -84,7 +84,7 @@ paths:
                     snapshot: {$ref: "#/components/schemas/Name"}
                 standby: {$ref: "#/components/schemas/StandbyMode"}
                 spread_group:
-                  description: The tenant's volumes of one group share no server
+                  description: The tenant's volumes of one group share no server, unless a waiting writer has no other target
                   $ref: "#/components/schemas/Name"
                 labels: &labels {$ref: "#/components/schemas/Labels"}
                 is_protected: &is_protected {type: boolean, description: A delete is refused}
@@ -630,7 +630,6 @@ paths:
     parameters: [*timeout, *zone, *server]
     get:
       operationId: get_server_stop_forecast
-      operationId: getServerStopForecast
       summary: Say what would happen if a server stopped now (operators)
       responses:
         "200": &stop_forecast
@@ -641,22 +640,20 @@ paths:
     parameters: [*timeout, *zone, &rack {name: rack, in: path, required: true, schema: {type: string}}]
     put:
       operationId: set_rack_mode
-      operationId: setRackMode
       summary: Set the mode of all servers that a rack has now, in one step (operators)
+      parameters: [{$ref: "#/components/parameters/SettingsRevision"}]
       requestBody: *mode_body
       responses: {"200": *recovery_status, default: *error}
   /v1/zones/{zone}/racks/{rack}/stop-forecast:
     parameters: [*timeout, *zone, *rack]
     get:
       operationId: get_rack_stop_forecast
-      operationId: getRackStopForecast
       summary: Say what would happen if all servers of a rack stopped now (operators)
       responses: {"200": *stop_forecast, default: *error}
   /v1/zones/{zone}/max-volume-size:
     parameters: [*timeout, *zone]
     get:
       operationId: get_max_volume_size
-      operationId: getMaxVolumeSize
       summary: Show the largest volume that the caller could create now
       description: For a volume without segments, a reserved standby or a spread group.
       responses:
@@ -676,7 +673,6 @@ paths:
     parameters: [*timeout, *zone]
     get:
       operationId: get_default_layout
-      operationId: getDefaultLayout
       summary: Show the layout of new volumes that name none (operators)
       responses:
         "200": &default_layout
@@ -685,7 +681,6 @@ paths:
         default: *error
     put:
       operationId: set_default_layout
-      operationId: setDefaultLayout
       summary: Divide the zone's large new volumes into segments (operators)
       requestBody:
         required: true
@@ -813,7 +808,7 @@ paths:
                 name: {$ref: "#/components/schemas/Name"}
                 segment_size_bytes:
                   $ref: "#/components/schemas/SegmentSize"
-                  description: If it is absent, a segmented source keeps its layout, and another gets the zone's default.
+                  description: If it is absent, the volume has the layout of the backup's source.
                 bytes_per_second: *backup_rate
       responses: *backup_job_responses
   /v1/backup-jobs:
@@ -911,7 +906,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Makes the call safe to repeat after a timeout or a 5xx response.
+      description: Makes the call safe to repeat after a timeout or a 503.
       schema: {type: string, minLength: 1, maxLength: 128}
     SettingsRevision:
       name: settings_revision
@@ -926,8 +921,8 @@ components:
   responses:
     Error:
       description: >
-        400, 401, 403, 404, 405, 409, 412, 413 and 431 are final. Repeat after 429 and 503, with
-        the same idempotency key. 507 means that the zone is full.
+        Repeat after 429 and 503, with the same idempotency key. Repeat after 409, 412 and 507 only once
+        their cause is resolved. 400, 401, 403, 404, 405, 413, 431 and 500 are final.
       headers:
         Retry-After:
           description: Seconds to wait, with jitter. Present with 429 and 503.

@@ -14,7 +14,7 @@ struct RestoreTarget {
   std::string zone;
   std::string name;
   std::string tenant;  // Empty for the tenant of the backup.
-  // If it is absent, a segmented source keeps its layout, and another gets the zone's default.
+  // If it is absent, the volume has the layout of the backup's source.
   std::optional<std::uint64_t> segment_size;
 };
 

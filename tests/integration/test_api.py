@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import yaml
 
 from harness import BINARY_DIRECTORY, MIB, REPOSITORY_ROOT, Cluster, connect_nbd
 from harness.api import Api, load_openapi_document
@@ -283,3 +284,19 @@ def test_examples_in_the_documentation_run(cluster: Cluster, tmp_path: Path) -> 
         env=os.environ | {"BULKHEAD_CONFIG": str(cluster.config_path)}, capture_output=True)
     assert result.returncode == 0, result.stdout + result.stderr
     assert '"attachment_secret"' in result.stdout and '"pending_zones":[]' in result.stdout
+
+
+def test_openapi_document_has_no_duplicate_keys():
+    """PyYAML takes the last one, but other parsers refuse the document."""
+    def list_duplicate_keys(node):
+        if isinstance(node, yaml.SequenceNode):
+            return [key for item in node.value for key in list_duplicate_keys(item)]
+        if not isinstance(node, yaml.MappingNode):
+            return []
+        keys = [key.value for key, _ in node.value]
+        return [f"{key.value} in line {key.start_mark.line + 1}" for key, _ in node.value
+                if keys.count(key.value) > 1] + [
+            key for _, value in node.value for key in list_duplicate_keys(value)]
+
+    text = (REPOSITORY_ROOT / "docs" / "openapi.yaml").read_text()
+    assert list_duplicate_keys(yaml.compose(text)) == []
