@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "client/attachment_document.h"
 #include "common/files.h"
+#include "security/crypto.h"
 
 namespace bulkhead {
 namespace {
@@ -42,6 +45,17 @@ Result<FileDescriptor> lock_directory(const fs::path& directory, const std::stri
 Result<AttachmentStore> AttachmentStore::open(const fs::path& directory) {
   BULKHEAD_ASSIGN_OR_RETURN(lock, lock_directory(directory, "state.lock"));
   return AttachmentStore(directory, std::move(lock));
+}
+
+std::uint64_t AttachmentStore::compute_lock_id() const {
+  const Result<std::string> boot_id = read_file("/proc/sys/kernel/random/boot_id");
+  struct stat attributes {};
+  if (!boot_id.ok() || ::fstat(lock_.get(), &attributes) != 0) return 0;
+  const std::string digest =
+      compute_sha256(fmt::format("{} {} {}", *boot_id, attributes.st_dev, attributes.st_ino));
+  std::uint64_t lock_id = 0;
+  std::memcpy(&lock_id, digest.data(), sizeof lock_id);
+  return lock_id;
 }
 
 Result<std::vector<pb::AttachmentDocument>> AttachmentStore::load_all() const {

@@ -15,6 +15,8 @@ class AttachmentStore {
   // Creates `directory` if need be, and locks it against a second agent.
   static Result<AttachmentStore> open(const std::filesystem::path& directory);
 
+  // Equal for the processes that take this lock until the host reboots. 0 if it is unknown.
+  [[nodiscard]] std::uint64_t compute_lock_id() const;
   // Logs and skips a file that it cannot use, so that the other volumes are still served.
   [[nodiscard]] Result<std::vector<pb::AttachmentDocument>> load_all() const;
   [[nodiscard]] Status save(const pb::AttachmentDocument& attachment) const;

@@ -41,7 +41,8 @@ AttachmentTable::AttachmentTable(EventLoop& loop, AttachmentStore store,
       save_timer_(loop),
       export_counts_(thread_contexts.size()) {
   for (IoContext& context : thread_contexts) {
-    threads_.push_back(std::make_unique<ExportThread>(std::move(context)));
+    threads_.push_back(
+        std::make_unique<ExportThread>(std::move(context), store_.compute_lock_id()));
   }
 }
 

@@ -2,9 +2,9 @@
 
 namespace bulkhead {
 
-ExportThread::ExportThread(IoContext context)
+ExportThread::ExportThread(IoContext context, std::uint64_t lock_id)
     : context_(std::move(context)),
-      client_(*context_.loop, *context_.network),
+      client_(*context_.loop, *context_.network, lock_id),
       memory_pool_(*context_.loop),
       thread_([this] {
         context_.loop->run();

@@ -16,7 +16,8 @@ class ExportThread {
  public:
   using ExportId = std::uint64_t;
 
-  explicit ExportThread(IoContext context);
+  // See BlockClient for `lock_id`.
+  ExportThread(IoContext context, std::uint64_t lock_id);
   ExportThread(const ExportThread&) = delete;
   ExportThread& operator=(const ExportThread&) = delete;
   ~ExportThread();

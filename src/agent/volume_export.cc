@@ -44,6 +44,7 @@ VolumeHandlers VolumeExport::track_attachment(VolumeHandlers handlers) {
     attachment_.mutable_controllers()->Assign(addresses.begin(), addresses.end());
     next(addresses);
   };
+  handlers.on_barrier_check = [this] { server_.detect_exited_writers(); };
   return handlers;
 }
 

@@ -219,8 +219,8 @@ std::unique_ptr<ResumableVolume> open_pair(ClientContext& context, VolumeAttachm
 
 }  // namespace
 
-BlockClient::BlockClient(Runtime& runtime, Network& network)
-    : context_(std::make_unique<ClientContext>(runtime, network)) {}
+BlockClient::BlockClient(Runtime& runtime, Network& network, std::uint64_t lock_id)
+    : context_(std::make_unique<ClientContext>(runtime, network, lock_id)) {}
 
 BlockClient::~BlockClient() = default;
 

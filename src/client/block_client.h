@@ -130,6 +130,9 @@ struct VolumeHandlers {
   absl::AnyInvocable<void(const std::vector<std::string>&)> on_controllers_changed;
   // The attachment has ended. Runs once, after the pending requests have failed.
   absl::AnyInvocable<void(const Status&)> on_ended;
+  // The other host of a live migration is about to read. A caller that learns late that nobody
+  // waits for a write must find out now, and call settle_requests() from here.
+  Callback on_barrier_check{};
 };
 
 // The volumes whose oldest request has stayed unanswered for at least 0.2 s.
@@ -143,7 +146,10 @@ struct ClientContext;
 // The volumes of one thread, which share one connection per node. It must outlive them.
 class BlockClient {
  public:
-  BlockClient(Runtime& runtime, Network& network);
+  // Clients with the same `lock_id` must never have one attachment open at the same time, for
+  // example because each holds an exclusive lock. Such a client takes over from its predecessor
+  // without a controller. 0 selects a random value.
+  BlockClient(Runtime& runtime, Network& network, std::uint64_t lock_id = 0);
   ~BlockClient();
 
   // Sends nothing before the first request. An attachment must be open in only one place at a

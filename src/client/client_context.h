@@ -19,7 +19,8 @@ class VolumeSession;
 
 // What the volumes of one BlockClient share.
 struct ClientContext {
-  ClientContext(Runtime& runtime, Network& network) : runtime(runtime), network(network) {}
+  ClientContext(Runtime& runtime, Network& network, std::uint64_t lock_id)
+      : runtime(runtime), network(network), lock_id(lock_id) {}
 
   // A relay never shares a link with requests, even if a node's two ports have been exchanged.
   enum class LinkPurpose { kRequests, kRelay };
@@ -30,6 +31,7 @@ struct ClientContext {
 
   Runtime& runtime;
   Network& network;
+  std::uint64_t lock_id;  // See Open.lock_id.
   // Ids are never reused, so a late message matches nothing.
   std::uint64_t last_request_id = 0;
   Time congested_at = Time::min();  // See NodeLink.

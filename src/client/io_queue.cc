@@ -56,7 +56,7 @@ void IoQueue::push_block_status(ByteRange range, Completion completion) {
 }
 
 void IoQueue::push_probe(Completion completion) {
-  push_query(pb::IoRequest::BLOCK_STATUS, {0, kBlockSize}, std::move(completion))->is_probe = true;
+  push_contentless_query(std::move(completion))->is_probe = true;
 }
 
 void IoQueue::push_snapshot_marker(Completion completion) {
@@ -64,9 +64,13 @@ void IoQueue::push_snapshot_marker(Completion completion) {
 }
 
 void IoQueue::push_claim(Completion completion) {
-  const auto claim = push_query(pb::IoRequest::BLOCK_STATUS, {}, std::move(completion));
-  claim->range = {0, kBlockSize};  // Only now, so that it waits for no write to this block.
-  claim->is_claim = true;
+  push_contentless_query(std::move(completion))->is_claim = true;
+}
+
+IoQueue::Handle IoQueue::push_contentless_query(Completion completion) {
+  const auto query = push_query(pb::IoRequest::BLOCK_STATUS, {}, std::move(completion));
+  query->range = {0, kBlockSize};  // Only now, so that it waits for no write to this block.
+  return query;
 }
 
 void IoQueue::push_write_zeros(ByteRange range, Completion completion) {

@@ -35,6 +35,7 @@ class IoQueue {
     std::uint64_t snapshot_id = 0;
     std::uint64_t snapshot_client_id = 0;
     bool is_probe = false;
+    std::uint64_t claim_unix_nanoseconds = 0;
   };
 
   // Ranges are whole blocks, and at most kMaxIoSize for reads and writes.
@@ -159,6 +160,7 @@ class IoQueue {
 
   Handle add_operation(pb::IoRequest::Kind kind, ByteRange range, WindowIndex window_index);
   Handle push_query(pb::IoRequest::Kind kind, ByteRange range, Completion completion);
+  Handle push_contentless_query(Completion completion);
   Handle add_write(pb::IoRequest::Kind kind, ByteRange range);
   void merge_dependents(Handle write, std::uint64_t max_length);
   std::optional<Handle> find_unsent_write(ByteRange range);

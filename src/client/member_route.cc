@@ -70,24 +70,35 @@ void MemberRoute::send_io(std::uint64_t request_id, IoQueue::Request io) {
   request.set_offset(io.range.offset);
   request.set_length(io.range.length);
   request.set_is_base_read(io.is_base_read);
+  request.set_is_probe(io.is_probe);
+  request.set_claim_unix_nanoseconds(io.claim_unix_nanoseconds);
   request.set_snapshot_id(io.snapshot_id);
   request.set_snapshot_client_id(io.snapshot_client_id);
   link_->send(message, std::move(io.payload));
 }
 
-void MemberRoute::accept_writer_number(std::uint64_t number) {
+pb::ClientMessage MemberRoute::make_session_message() const {
   pb::ClientMessage message;
   message.set_volume_id(volume_id_);
   message.set_session_id(exchange_id_);
+  return message;
+}
+
+void MemberRoute::pass_barrier_check(std::uint64_t number) {
+  pb::ClientMessage message = make_session_message();
+  message.set_passed_barrier_check_number(number);
+  link_->send(message);
+}
+
+void MemberRoute::accept_writer_number(std::uint64_t number) {
+  pb::ClientMessage message = make_session_message();
   message.set_accepted_writer_number(number);
   link_->send(message);
 }
 
 void MemberRoute::release() {
   if (std::exchange(state_, State::kIdle) == State::kIdle || !link_->is_ready()) return;
-  pb::ClientMessage message;
-  message.set_volume_id(volume_id_);
-  message.set_session_id(exchange_id_);
+  pb::ClientMessage message = make_session_message();
   message.mutable_release();
   link_->send(message);
 }

@@ -28,6 +28,7 @@ class MemberRoute {
   void send_watch(pb::Watch watch);
   void send_io(std::uint64_t request_id, IoQueue::Request io);
   void accept_writer_number(std::uint64_t number);
+  void pass_barrier_check(std::uint64_t number);
   // Ends the session or the watch, and tells the node.
   void release();
 
@@ -44,7 +45,7 @@ class MemberRoute {
   [[nodiscard]] bool leads_to(const pb::Member& member) const {
     return member.node_id() == node_id_ && member.address() == address_;
   }
-  [[nodiscard]] const NodeLink& get_link() const { return *link_; }
+  [[nodiscard]] NodeLink& get_link() const { return *link_; }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool is_about_exchange(const pb::ServerMessage& message) const;
   // Whether a watch is in place that already reports both.
@@ -60,6 +61,7 @@ class MemberRoute {
   [[nodiscard]] std::string describe_state() const;
 
  private:
+  [[nodiscard]] pb::ClientMessage make_session_message() const;
   pb::ClientMessage start_exchange(State state);
 
   ClientContext& context_;

@@ -24,6 +24,15 @@ constexpr Duration kCongestedSilenceTimeout = seconds(5);
 // Leaves time for a node that is busy with the TLS handshakes of many clients.
 constexpr Duration kFirstReplyTimeout = seconds(4);
 
+// See is_much_slower_than(). A full link of this host also delays the measurement.
+constexpr Duration kMinBacklogDuration = seconds(2);
+constexpr std::uint64_t kMeasuredTransferSize = 64 * kKiB;
+constexpr Duration kMaxFastTransferTime = milliseconds(50);
+constexpr int kMinRateRatio = 8;
+// Measurements take at most this share of the time.
+constexpr int kMeasurementIntervalFactor = 20;
+constexpr Duration kMinMeasurementInterval = seconds(1);
+
 constexpr Duration kConnectTimeout = milliseconds(250);
 // Every kLongAttemptInterval-th attempt waits longer, so that a slow link connects too.
 constexpr Duration kLongConnectTimeout = milliseconds(800);
@@ -81,11 +90,15 @@ void NodeLink::connect() {
   start_silence_timer(2 * kSilenceInterval);
 }
 
-void NodeLink::send_ping(Time deadline) {
+void NodeLink::send_ping(Time deadline, Buffer padding) {
+  if (ping_deadlines_.empty()) {
+    backlog_started_at_ = runtime_.get_time();
+    backlog_start_offset_ = connection_->read_transfer_counts().delivered_bytes;
+  }
   if (deadline == Time::max()) transfer_monitor_.start(*connection_);
   pb::ClientMessage message;
   message.mutable_ping();
-  connection_->send(message);
+  connection_->send(message, std::move(padding));
   ping_deadlines_.push_back(deadline);
   if (deadline == Time::max()) silence_ = Silence::kPinged;
 }
@@ -102,6 +115,33 @@ void NodeLink::check_liveness() {
   start_silence_timer(kSilenceInterval);
 }
 
+bool NodeLink::is_much_slower_than(NodeLink& other) {
+  const Duration duration = runtime_.get_time() - backlog_started_at_;
+  if (!is_ready_ || ping_deadlines_.empty() || duration < kMinBacklogDuration) return false;
+  const TransferCounts counts = connection_->read_transfer_counts();
+  if (counts.queued_bytes < counts.delivered_bytes + kMeasuredTransferSize) return false;
+  const std::optional<Duration> transfer_time = other.measure_transfer_time();
+  if (!transfer_time || *transfer_time > kMaxFastTransferTime) return false;
+  const double rate = static_cast<double>(counts.delivered_bytes - backlog_start_offset_) /
+                      std::chrono::duration<double>(duration).count();
+  return kMinRateRatio * rate * std::chrono::duration<double>(*transfer_time).count() <
+         kMeasuredTransferSize;
+}
+
+std::optional<Duration> NodeLink::measure_transfer_time() {
+  if (!is_ready_ || is_suspect_ || measured_ping_count_ > 0) return std::nullopt;
+  const Time now = runtime_.get_time();
+  if (!transfer_time_ ||
+      now > measured_at_ +
+                std::max(kMinMeasurementInterval, kMeasurementIntervalFactor * *transfer_time_)) {
+    transfer_time_.reset();
+    measured_at_ = now;
+    send_ping(Time::max(), Buffer::allocate_zeroed(kMeasuredTransferSize));
+    measured_ping_count_ = ping_deadlines_.size();
+  }
+  return transfer_time_;
+}
+
 void NodeLink::start_delivery_timer() {
   const auto first =
       std::ranges::find_if(ping_deadlines_, [](Time time) { return time != Time::max(); });
@@ -113,6 +153,8 @@ void NodeLink::start_delivery_timer() {
 
 void NodeLink::handle_pong() {
   if (!ping_deadlines_.empty()) ping_deadlines_.pop_front();
+  if (measured_ping_count_ > 0 && --measured_ping_count_ == 0)
+    transfer_time_ = runtime_.get_time() - measured_at_;
   if (delivery_timer_.is_pending()) start_delivery_timer();
 }
 
@@ -144,6 +186,7 @@ void NodeLink::handle_failure(const Status& status) {
   silence_timer_.stop();
   delivery_timer_.stop();
   ping_deadlines_.clear();
+  measured_ping_count_ = 0;
   reconnect_timer_.start(backoff_.draw_delay(runtime_), [this] {
     if (waiter_count_ > 0) return connect();
     // Nobody is waiting, and the failure says nothing about the time of the next request.

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "io/network.h"
@@ -48,6 +49,11 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   // Checks once that the node is alive, as a waiter would.
   void check_liveness();
 
+  // Whether data has queued up on this link for seconds, while `other` carries it many times as
+  // fast. That tells a bad path from a full link of this host. It may start a measurement on
+  // `other`.
+  [[nodiscard]] bool is_much_slower_than(NodeLink& other);
+
   // Whether the node has answered on the current connection. Sessions and watches end when this
   // becomes false. Until then only a ping is sent, so a retry costs the same for any volume count.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
@@ -66,7 +72,9 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   enum class Silence { kNone, kPinged, kOverdue };
 
   void connect();
-  void send_ping(Time deadline = Time::max());
+  void send_ping(Time deadline = Time::max(), Buffer padding = {});
+  // The recent time for a padded ping, if there is one.
+  std::optional<Duration> measure_transfer_time();
   void start_delivery_timer();
   void handle_frame(const Frame& frame);
   void handle_pong();
@@ -101,6 +109,12 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   // The deadlines of the pings without an answer, in order. Time::max() if a ping has none.
   std::deque<Time> ping_deadlines_;
   Timer delivery_timer_;
+  // Some ping has been unanswered ever since.
+  Time backlog_started_at_;
+  std::uint64_t backlog_start_offset_ = 0;
+  Time measured_at_;
+  std::size_t measured_ping_count_ = 0;  // The unanswered pings up to the padded one.
+  std::optional<Duration> transfer_time_;
 
   Backoff backoff_;
   std::uint64_t failure_count_ = 0;

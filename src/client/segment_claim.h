@@ -8,31 +8,49 @@ namespace bulkhead {
 
 class VolumeSession;
 
-// Makes a client the writer of all segments before it writes to any, because the servers keep a
-// writer number for each pair ("One writer" in docs/segments.md).
+// Makes a client the only writer of all segments before it writes to any, because the servers keep
+// a writer number for each pair ("One writer" in docs/segments.md). A round claims segments, and
+// then checks for another writer. Of two clients, the one that checks later sees the other's
+// claims.
 class SegmentClaim {
  public:
-  SegmentClaim(Runtime& runtime, const std::vector<VolumeSession*>& sessions)
-      : sessions_(sessions), timer_(runtime) {}
+  // Of one segment. Each leads to the next, and only the last allows writes.
+  enum class State { kUnclaimed, kPending, kAnswered, kComplete };
 
-  // Ends with VolumeSession::complete_claim() for each unclaimed segment. No effect while it runs.
+  SegmentClaim(Runtime& runtime, const std::vector<VolumeSession*>& sessions)
+      : runtime_(runtime), sessions_(sessions), timer_(runtime) {}
+
+  // Begins a round, unless one runs.
   void start();
   void cancel();
+  // Call when a segment has become kAnswered.
+  void handle_claim_reply();
+  // See IoRequest.claim_unix_nanoseconds.
+  [[nodiscard]] std::uint64_t get_unix_nanoseconds() const { return unix_nanoseconds_; }
 
  private:
-  // The client first checks the segments that it has claimed before. Otherwise one that has been
-  // superseded there could supersede its successor in a segment that a resize has added.
-  enum class Phase { kIdle, kStarting, kVerifying, kClaiming, kFailed };
+  // A client that already writes verifies that before it claims a segment that a resize has added.
+  // Otherwise one that has been superseded would supersede its successor there.
+  enum class Phase { kIdle, kStarting, kVerifying, kClaiming, kChecking };
 
+  [[nodiscard]] bool has_segment(State state) const;
   void enter_phase(Phase phase);
-  void send_requests(Phase phase);
-  void finish_phase();
+  void begin_round();
+  void send_claims();
+  void wait_for_claims();
+  void start_check();
+  void probe_complete_segment(std::size_t first_index);
+  void probe_all_segments();
+  void finish_round();
 
+  Runtime& runtime_;
   const std::vector<VolumeSession*>& sessions_;
   Phase phase_ = Phase::kIdle;
   std::uint64_t phase_number_ = 0;  // Identifies the replies that count.
-  std::vector<VolumeSession*> asked_sessions_;
+  std::uint64_t unix_nanoseconds_ = 0;
+  std::vector<VolumeSession*> checked_sessions_;  // They were kAnswered when the check began.
   std::size_t reply_count_ = 0;
+  bool may_have_other_writer_ = false;
   Timer timer_;
 };
 

@@ -43,7 +43,11 @@ void SegmentedVolume::open_segment(pb::VolumeConfig config) {
       {attachment_.zone, attachment_.controllers, std::move(config), {}, attachment_.snapshot_id},
       {.on_config_changed = handle_config,
        .on_controllers_changed = handle_controllers,
-       .on_ended = std::bind_front(&SegmentedVolume::handle_end, this)},
+       .on_ended = std::bind_front(&SegmentedVolume::handle_end, this),
+       .on_barrier_check =
+           [this] {
+             if (handlers_.on_barrier_check) handlers_.on_barrier_check();
+           }},
       group_));
 }
 

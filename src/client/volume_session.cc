@@ -26,6 +26,7 @@ constexpr std::uint64_t kMaxLocateDoublings = 3;
 // A stall is logged after this many intervals, and again whenever its length has doubled.
 constexpr std::uint64_t kFirstLoggedInterval = 4;
 constexpr Duration kRefusedAccessInterval = std::chrono::seconds(30);
+constexpr Duration kMigrationCheckInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -39,6 +40,7 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
       progress_timer_(context.runtime),
       takeover_timer_(context.runtime),
       end_timer_(context.runtime) {
+  if (context_.lock_id == 0) context_.lock_id = writer_id_;  // Any random value will do.
   const auto key = std::pair(attachment_.zone, VolumeId(attachment_.config.volume_id()));
   if (const auto found = context_.sessions.find(key); found != context_.sessions.end()) {
     found->second->end_attachment(
@@ -48,6 +50,7 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
   if (!is_migration_peer()) writable_number_ = attachment_.config.attachment_number();
   // Now, so that the segment's first request does not depend on the controller.
   attachment_.config.has_primary() ? prefetch_mirror_address() : locate_members();
+  keep_session_for_peer();
   if (group_ == nullptr) return;
   passed_snapshot_id_ = group_->get_snapshot_id();
   group_->add_session(*this);
@@ -64,9 +67,10 @@ void VolumeSession::advance() {
     if (!end_timer_.is_pending()) end_timer_.start(Duration::zero(), [this] { report_end(); });
     return;
   }
-  if (!is_claimed_ && can_write() && queue_.has_write()) group_->get_claim().start();
+  if (!is_claimed() && can_write() && queue_.has_write()) group_->get_claim().start();
   if (!attachment_.config.has_primary()) return locate_members();
   if (!can_write()) request_write_access();
+  keep_session_for_peer();
   advance_primary();
   report_request_count(queue_.get_in_flight_count());
   advance_mirror();
@@ -131,6 +135,7 @@ pb::SavedVolume VolumeSession::suspend(PayloadWriter& payloads) {
   session.set_attachment_number(attachment_.config.attachment_number());
   session.set_writer_id(writer_id_);
   session.set_writer_number(writer_number_);
+  session.set_has_incomplete_claim(!is_claimed());
   session.set_acknowledged_sequence(acknowledged_sequence_);
   if (end_status_.ok()) {
     queue_.save_writes(session, payloads);
@@ -149,7 +154,7 @@ void VolumeSession::resume(const pb::SavedVolume& saved, const PayloadReader& pa
   raise_size(get_end_of_writes(session));
   writer_id_ = session.writer_id();
   writer_number_ = session.writer_number();
-  is_claimed_ |= writer_number_ != 0;
+  if (writer_number_ != 0 && !session.has_incomplete_claim()) complete_claim();
   acknowledged_sequence_ = Sequence(session.acknowledged_sequence());
   queue_.restore_writes(session, payloads);
   advance();
@@ -261,7 +266,7 @@ void VolumeSession::restart_as_new_writer() {
       !is_bug_injected("resend_after_handover"))
     withdraw_writes(/*is_repeatable=*/false);
   if (group_ != nullptr) {
-    is_claimed_ = false;
+    claim_state_ = ClaimState::kUnclaimed;
     group_->get_claim().cancel();
   }
   writer_id_ = context_.runtime.get_random() | 1;
@@ -303,8 +308,31 @@ void VolumeSession::announce_abandoned_writes() {
   has_abandoned_writes() && primary_->can_send() ? primary_->mark_idle() : primary_->release();
 }
 
+// The peer's reads wait while the holder has no session, so an idle holder follows the primary too.
+// It also settles, because after a hand-back it could no longer tell a lone primary that it is
+// idle.
+void VolumeSession::keep_session_for_peer() {
+  if (!is_migration_holder() || migration_timer_.is_pending()) return;
+  migration_timer_.start(kMigrationCheckInterval, [this, write_count = count_answered_writes()] {
+    if (!end_status_.ok() || !is_migration_holder() || !queue_.is_empty()) return advance();
+    if (!is_settled() && write_count == count_answered_writes()) {
+      report_settled([] {});
+    } else if (primary_ != nullptr && primary_->get_state() == State::kOpen &&
+               !primary_->get_link().is_suspect()) {
+      primary_->check_liveness();
+    } else {
+      push_probe([](const Status&) {});
+    }
+    advance();
+  });
+}
+
 void VolumeSession::advance_primary() {
   announce_abandoned_writes();
+  if (barrier_check_number_ && !queue_.has_barrier() && primary_ != nullptr &&
+      primary_->get_state() == State::kOpen) {
+    primary_->pass_barrier_check(*std::exchange(barrier_check_number_, std::nullopt));
+  }
   if (queue_.is_empty()) {
     if (primary_ != nullptr) primary_->set_waiting(false);
     return;
@@ -313,7 +341,7 @@ void VolumeSession::advance_primary() {
   primary_->set_waiting(true);
   if (primary_->get_state() == State::kOpen) {
     while (group_ == nullptr || group_->admit_request(*this)) {
-      auto request = queue_.start_next(context_.last_request_id + 1, can_write() && is_claimed_);
+      auto request = queue_.start_next(context_.last_request_id + 1, can_write() && is_claimed());
       if (!request) break;
       if (group_ != nullptr) prepare_segment_request(*request);
       primary_->send_io(++context_.last_request_id, *std::move(request));
@@ -322,6 +350,7 @@ void VolumeSession::advance_primary() {
     send_watch(*primary_, /*requests_takeover=*/false);
   } else if (primary_->get_state() != State::kOpening && primary_->can_send()) {
     has_announced_abandoned_writes_ = has_abandoned_writes();
+    barrier_check_number_.reset();
     primary_->send_open(make_open());
   }
 }
@@ -335,7 +364,9 @@ void VolumeSession::prepare_segment_request(IoQueue::Request& request) {
       group_->charge_request(is_read ? request.range.length : request.payload.size());
   } else if (!can_write()) {
     // A live migration has taken the write access, so a request without effect replaces it.
-    request = {.kind = pb::IoRequest::BLOCK_STATUS, .range = {0, kBlockSize}};
+    request = {.kind = pb::IoRequest::BLOCK_STATUS, .range = {0, kBlockSize}, .is_probe = true};
+  } else if (is_claim) {
+    request.claim_unix_nanoseconds = group_->get_claim().get_unix_nanoseconds();
   }
   if (passed_snapshot_id_ == group_->get_snapshot_id()) return;
   if (request.kind != pb::IoRequest::SNAPSHOT_MARKER && is_bug_injected("cut_only_at_markers"))
@@ -347,7 +378,7 @@ void VolumeSession::prepare_segment_request(IoQueue::Request& request) {
 
 void VolumeSession::push_snapshot_marker() {
   const std::uint64_t snapshot_id = group_->get_snapshot_id();
-  if (!end_status_.ok() || !can_write() || !is_claimed_ || has_marker_ ||
+  if (!end_status_.ok() || !can_write() || !is_claimed() || has_marker_ ||
       passed_snapshot_id_ == snapshot_id) {
     return;
   }
@@ -362,12 +393,16 @@ void VolumeSession::push_snapshot_marker() {
       });
 }
 
-void VolumeSession::push_claim(AttachedVolume::WriteCallback on_done) {
-  queue_.push_claim([this, on_done = std::move(on_done)](const Status& status, const pb::IoReply&,
-                                                         const Buffer&) mutable {
-    if (status.ok()) ++answered_marker_count_;
-    on_done(status);
-  });
+void VolumeSession::push_claim() {
+  claim_state_ = ClaimState::kPending;
+  queue_.push_claim(
+      [this, writer_id = writer_id_](const Status& status, const pb::IoReply&, const Buffer&) {
+        if (!status.ok()) return;
+        ++answered_marker_count_;
+        if (writer_id != writer_id_) return;  // A live migration has voided the claim.
+        claim_state_ = ClaimState::kAnswered;
+        group_->get_claim().handle_claim_reply();
+      });
 }
 
 bool VolumeSession::needs_mirror_watch() const {
@@ -398,6 +433,7 @@ void VolumeSession::send_watch(MemberRoute& route, bool requests_takeover) {
 
 // A primary that answers pings has the requests, and a takeover would not end their wait.
 bool VolumeSession::should_request_takeover() {
+  if (primary_->get_link().is_much_slower_than(mirror_->get_link())) return true;
   const std::optional<Time> silent_since = progress_.get_silent_since();
   if (!silent_since || !primary_->get_link().is_suspect()) return false;
   const Duration delay = std::max(takeovers_.get_due_time(*silent_since),
@@ -569,6 +605,9 @@ void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerM
   } else if (message.has_offered_writer_number() && is_current) {
     writer_number_ = message.offered_writer_number();
     route.accept_writer_number(writer_number_);
+  } else if (message.has_barrier_check_number() && is_current) {
+    if (handlers_.on_barrier_check) handlers_.on_barrier_check();
+    if (route.is_about_exchange(message)) barrier_check_number_ = message.barrier_check_number();
   } else if (message.has_config_changed()) {
     const pb::VolumeConfig& config = message.config_changed().config();
     if (is_current && route.get_state() == State::kWatching) {
@@ -712,7 +751,9 @@ pb::Open VolumeSession::make_open() const {
   open.set_writer_number(writer_number_);
   open.set_acknowledged_sequence(acknowledged_sequence_);
   open.set_writer_id(writer_id_);
+  open.set_lock_id(context_.lock_id);
   open.set_supports_relay(true);
+  open.set_supports_barrier_checks(true);
   open.set_supports_suspension(true);
   if (is_migration_peer()) open.set_change_count(attachment_.config.change_count());
   if (former_writer_) *open.mutable_former_writer() = *former_writer_;

@@ -56,9 +56,11 @@ class VolumeSession final : private NodeLink::Subscriber {
   // Makes the segment cut its group's snapshot, also if it gets no write.
   void push_snapshot_marker();
   // For SegmentClaim. A segment sends no write or marker until it is claimed.
-  void push_claim(AttachedVolume::WriteCallback on_done);
-  void complete_claim() { is_claimed_ = true; }
-  [[nodiscard]] bool is_claimed() const { return is_claimed_; }
+  void push_claim();
+  void complete_claim() { claim_state_ = ClaimState::kComplete; }
+  [[nodiscard]] SegmentClaim::State get_claim_state() const { return claim_state_; }
+  [[nodiscard]] std::uint64_t get_writer_number() const { return writer_number_; }
+  [[nodiscard]] bool is_claimed() const { return claim_state_ == ClaimState::kComplete; }
   [[nodiscard]] bool can_write() const {
     return attachment_.config.attachment_number() == writable_number_;
   }
@@ -74,6 +76,8 @@ class VolumeSession final : private NodeLink::Subscriber {
   }
 
  private:
+  using ClaimState = SegmentClaim::State;
+
   void handle_message(NodeLink& link, const pb::ServerMessage& message,
                       const Buffer& payload) override;
   void handle_link_change(NodeLink& link) override;
@@ -93,6 +97,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void report_request_count(std::ptrdiff_t count);
   void advance_primary();
   void announce_abandoned_writes();
+  void keep_session_for_peer();
   void prepare_segment_request(IoQueue::Request& request);
   void advance_mirror();
   void send_watch(MemberRoute& route, bool requests_takeover);
@@ -120,6 +125,9 @@ class VolumeSession final : private NodeLink::Subscriber {
   [[nodiscard]] bool is_migration_peer() const {
     return attachment_.config.attachment().is_read_only();
   }
+  [[nodiscard]] bool is_migration_holder() const {
+    return attachment_.config.attachment().has_peer() && !is_migration_peer();
+  }
   [[nodiscard]] bool needs_mirror_watch() const;
   [[nodiscard]] bool is_mirror_routable() const;
   [[nodiscard]] pb::Open make_open() const;
@@ -137,7 +145,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   std::uint64_t settled_write_count_ = 0;  // The answered writes at the last report_settled().
 
   std::uint64_t passed_snapshot_id_ = 0;  // The segment needs no cut up to this id.
-  bool is_claimed_ = group_ == nullptr;
+  ClaimState claim_state_ = group_ == nullptr ? ClaimState::kComplete : ClaimState::kUnclaimed;
   bool has_marker_ = false;
   std::uint64_t answered_marker_count_ = 0;  // And claims.
 
@@ -145,6 +153,8 @@ class VolumeSession final : private NodeLink::Subscriber {
   std::shared_ptr<VolumeLocator::Query> access_query_;
   Timer access_retry_timer_{context_.runtime};
   Timer withdrawal_timer_{context_.runtime};
+  Timer migration_timer_{context_.runtime};
+  std::optional<std::uint64_t> barrier_check_number_;  // Unanswered, in the current session.
 
   // Created on first use.
   std::unique_ptr<MemberRoute> primary_;

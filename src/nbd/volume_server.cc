@@ -128,6 +128,13 @@ void VolumeServer::order_request(ServerConnection& sender, const Request& reques
   }
 }
 
+void VolumeServer::detect_exited_writers() {
+  verified_sender_ = nullptr;
+  for (ServerConnection& connection : connections_) {
+    if (connection.has_pending_write()) connection.close_if_peer_closed();
+  }
+}
+
 void VolumeServer::schedule_peer_check() {
   if (peer_check_timer_.is_pending()) return;
   peer_check_timer_.start(kPeerCheckInterval, [this] {

@@ -38,6 +38,9 @@ class VolumeServer {
   void resume(const pb::SavedExport& saved, const PayloadReader& payloads,
               std::vector<std::unique_ptr<Stream>> streams);
 
+  // Call before another host reads. The writes of the clients that have exited are then either
+  // behind the volume's barrier, or will be dropped.
+  void detect_exited_writers();
   // The connections whose client has neither exited nor asked to disconnect.
   std::size_t count_clients();
   [[nodiscard]] ResumableVolume& get_volume() const { return *volume_; }

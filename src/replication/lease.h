@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "common/types.h"
+#include "protocol/feature_level.h"
 
 namespace bulkhead {
 
@@ -25,6 +26,8 @@ class LeaseSource {
   [[nodiscard]] virtual std::uint64_t get_next_heartbeat_number() const = 0;
   // Gets a lease for this heartbeat or a later one, without waiting for the next renewal.
   virtual void request_prompt_lease(std::uint64_t heartbeat_number) = 0;
+  // What the zone's controllers are known to support.
+  [[nodiscard]] virtual FeatureLevel get_feature_level() const = 0;
 
  protected:
   ~LeaseSource() = default;

@@ -130,6 +130,7 @@ void Replicator::send_confirmation(Replica& replica, std::optional<std::uint64_t
   if (writer_id) {
     confirmation.set_writer_id(*writer_id);
     confirmation.set_writer_number(replica.get_record().writer_number());
+    confirmation.set_writer_lock_id(writers_.get_lock_id(replica));
   }
   send_to_mirror(replica, message, {});
 }
@@ -148,6 +149,10 @@ void Replicator::handle_confirmation(Replica& replica, const pb::Confirmation& c
   };
   if (confirmation.has_writer_id()) replicas_.set_writer(replica, confirmation.writer_id());
   replicas_.raise_writer_number(replica, confirmation.writer_number());
+  // Without a writer_id, the number may be that of an earlier attachment.
+  if (confirmation.writer_id() != 0 || confirmation.writer_lock_id() != 0)
+    writers_.record_writer(replica, confirmation.writer_lock_id(),
+                           confirmation.attachment_number());
   confirmation.writer_id() != 0 ? store_.flush(send_reply) : send_reply();
 }
 

@@ -5,6 +5,7 @@
 
 #include "replication/replica_table.h"
 #include "replication/snapshot_space.h"
+#include "replication/writer_table.h"
 #include "transport/inbound_peers.h"
 
 namespace bulkhead {
@@ -39,6 +40,7 @@ class Replicator {
 
   void handle_primary_message(const pb::PeerMessage& message, Buffer payload);
   void handle_mirror_message(const pb::PeerMessage& message);
+  WriterTable& get_writers() { return writers_; }
 
  private:
   pb::PeerMessage make_next_write(Replica& replica);
@@ -58,6 +60,7 @@ class Replicator {
   Runtime& runtime_;
   Store& store_;
   ReplicaTable& replicas_;
+  WriterTable writers_;
   InboundPeers& inbound_;
   IoScheduler& scheduler_;
   absl::AnyInvocable<void(Replica&)> on_progress_;

@@ -50,6 +50,7 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
   switch (request.body_case()) {
     case pb::ClientMessage::kIo:
     case pb::ClientMessage::kAcceptedWriterNumber:
+    case pb::ClientMessage::kPassedBarrierCheckNumber:
       return handle_session_message(client_id, request, std::move(frame.payload));
     case pb::ClientMessage::kOpen:
       return handle_open(client_id, request);
@@ -117,6 +118,8 @@ bool ClientService::can_open(const Replica& replica, const pb::Open& open) const
 }
 
 void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
+  if (open.writer_number() != 0 && open.writer_number() == replica.get_record().writer_number())
+    context_.replicator.get_writers().record_writer(replica, open.lock_id());
   // The client of a later epoch may count the writes of a pair that this node has left.
   if (open.epoch() > replica.get_epoch() || open.acknowledged_sequence() == 0) return;
   context_.replicas.require_sequence(replica, Sequence(open.acknowledged_sequence()));
@@ -126,9 +129,12 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   // an acknowledgement from that node.
   if (!replica.is_primary() || open.epoch() != replica.get_epoch()) return;
   record_last_writer(replica, open);
-  // An old disk may have forgotten another client's writes together with that client's id.
-  const bool has_only_read = open.has_writer_number() && open.writer_number() == 0;
-  if (!has_only_read) context_.replicas.verify_replica(replica);
+  // An old disk may have forgotten another client's writes together with that client's id and
+  // number. So neither a client that has only read nor a superseded one is a witness.
+  const std::uint64_t min_number =
+      std::max<std::uint64_t>(1, replica.get_config().min_witness_number());
+  if (!open.has_writer_number() || open.writer_number() >= min_number)
+    context_.replicas.verify_replica(replica);
 }
 
 // Any write after the client's acknowledged_sequence is its own. None can follow `open` before this
@@ -182,7 +188,7 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
                                             request.open()),
                   request.open().supports_relay()};
   if (access == Access::kReadOnly) {
-    sessions[id].session->set_holder_finder([this, id]() -> const Session* {
+    sessions[id].session->set_holder_finder([this, id]() -> Session* {
       const auto holder = sessions_.find(id);
       return holder != sessions_.end() ? holder->second.session.get() : nullptr;
     });
@@ -197,6 +203,9 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
   reply.mutable_opened()->mutable_controllers()->Add(context_.controllers.begin(),
                                                      context_.controllers.end());
   connection.send(reply);
+  // The peer's reads may have waited for this session.
+  if (access == Access::kGranted && read_only_sessions_.contains(id))
+    context_.replicas.notify_change(id);
 }
 
 void ClientService::refuse_request(ClientId client_id, const pb::ClientMessage& request,
@@ -230,9 +239,9 @@ void ClientService::handle_watch(ClientId client_id, const pb::ClientMessage& re
   if (access != Access::kGranted && watches_.count(id) >= kMaxWatchCountPerVolume) {
     return refuse_request(client_id, request, &replica, access);
   }
-  if (access == Access::kGranted) {
+  if (access == Access::kGranted || access == Access::kReadOnly) {
     const pb::Open& open = request.watch().open();
-    if (request.watch().has_waiting_writer()) {
+    if (access == Access::kGranted && request.watch().has_waiting_writer()) {
       watch.writer_arrived_at = context_.runtime.get_time() - to_duration(open.writer_wait_ms());
     }
     propose_takeover(watch);
@@ -246,9 +255,11 @@ void ClientService::propose_takeover(const Watch& watch) {
   const pb::Open& open = watch.request.watch().open();
   const Replica* replica = find_member(PairId(watch.request.volume_id()));
   if (!watch.request.watch().requests_takeover() || replica == nullptr || replica->is_primary() ||
-      check_access(*replica, open) != Access::kGranted || replica->get_epoch() != open.epoch()) {
+      replica->get_epoch() != open.epoch()) {
     return;
   }
+  const Access access = check_access(*replica, open);
+  if (access != Access::kGranted && access != Access::kReadOnly) return;
   if (!takeover_timer_.is_pending()) {
     takeover_timer_.start(kTakeoverRetryInterval, [this] { repeat_takeover_proposals(); });
   }
@@ -257,7 +268,7 @@ void ClientService::propose_takeover(const Watch& watch) {
   proposal.set_kind(pb::Proposal::TAKE_OVER);
   proposal.set_volume_id(replica->get_id());
   proposal.set_epoch(replica->get_epoch());
-  send_proposal_(proposal);
+  context_.send_proposal(proposal);
 }
 
 void ClientService::repeat_takeover_proposals() {
@@ -315,15 +326,23 @@ void ClientService::handle_session_message(ClientId client_id, const pb::ClientM
   Session* session = sessions->at(PairId(request.volume_id())).session.get();
   Replica* replica = session->find_replica();
   if (replica == nullptr) return;
-  const Status status =
-      request.has_io() ? session->submit_request(*replica, request.request_id(), request.io(),
-                                                 std::move(payload))
-                       : session->accept_writer_number(*replica, request.accepted_writer_number());
+  Status status;
+  if (request.has_io()) {
+    status =
+        session->submit_request(*replica, request.request_id(), request.io(), std::move(payload));
+  } else if (request.has_accepted_writer_number()) {
+    status = session->accept_writer_number(*replica, request.accepted_writer_number());
+  } else {
+    status = session->pass_barrier_check(request.passed_barrier_check_number());
+  }
   if (!status.ok())
     end_session(*sessions, replica->get_id(), pb::Closed::INVALID, get_message(status));
 }
 
 void ClientService::update_replica(PairId id) {
+  WriterTable& writers = context_.replicator.get_writers();
+  const Replica* member = find_member(id);
+  member != nullptr ? writers.update_replica(*member) : writers.remove_replica(id);
   const bool has_holder = sessions_.contains(id);
   for (SessionMap* sessions : {&sessions_, &read_only_sessions_}) {
     const auto found = sessions->find(id);

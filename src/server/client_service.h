@@ -14,10 +14,10 @@ namespace bulkhead {
 // Serves data.proto: authorizes clients, and opens and ends their sessions and watches.
 class ClientService {
  public:
-  using ProposalSender = absl::AnyInvocable<void(const pb::Proposal&)>;
-
-  ClientService(const SessionContext& context, ProposalSender send_proposal)
-      : context_(context), send_proposal_(std::move(send_proposal)) {}
+  ClientService(SessionContext context, std::function<void(const pb::Proposal&)> send_proposal)
+      : context_(std::move(context)) {
+    context_.send_proposal = std::move(send_proposal);
+  }
 
   void add_connection(std::unique_ptr<Connection> connection);
   void update_replica(PairId id);
@@ -83,7 +83,6 @@ class ClientService {
   void close_connection(ClientId client_id);
 
   SessionContext context_;
-  ProposalSender send_proposal_;
   ClientId last_client_id_ = 0;
   absl::btree_map<ClientId, std::unique_ptr<Connection>> connections_;
   SessionMap sessions_;

@@ -34,7 +34,7 @@ class ControllerSession final : public LeaseSource {
 
   Status start();
   // The zone's level, as far as this node has heard and stored it. Its peers may hear later.
-  [[nodiscard]] FeatureLevel get_feature_level() const {
+  [[nodiscard]] FeatureLevel get_feature_level() const override {
     return to_feature_level(durable_state_.feature_level());
   }
   void update_replica(PairId id);

@@ -16,6 +16,9 @@ constexpr std::size_t kMaxOutstandingCount = 1024;
 constexpr std::uint64_t kMaxOutstandingBytes = 32 * kMiB;
 // An idle volume saves up this much of its I/O limits.
 constexpr Duration kLimitBurst = std::chrono::seconds(1);
+constexpr Duration kSuccessionRetryInterval = std::chrono::milliseconds(500);
+// Within this time, a client whose claim has lost notices that in another segment.
+constexpr Duration kOvertakenClaimDelay = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -25,8 +28,9 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       connection_(connection),
       id_(session_id),
       writer_id_(get_writer_id(open)),
-      claim_(replica, open),
+      claim_(context.replicator.get_writers(), replica, open),
       has_abandoned_writes_(open.has_abandoned_writes()),
+      supports_barrier_checks_(open.supports_barrier_checks()),
       pair_id_(replica.get_id()),
       instance_(replica.get_instance()),
       generation_(replica.get_session_generation()),
@@ -87,6 +91,8 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                   .data = std::move(payload),
                   .arrived_at = context_.runtime.get_time(),
                   .is_base_read = io.is_base_read(),
+                  .is_probe = io.is_probe() && io.kind() == pb::IoRequest::BLOCK_STATUS,
+                  .barrier_check_number = context_.last_barrier_check_number + 1,
                   .cut = {SnapshotId(io.snapshot_id()), io.snapshot_client_id()}};
   if (!pb::IoRequest::Kind_IsValid(io.kind()) ||
       (io.kind() == pb::IoRequest::SNAPSHOT_MARKER
@@ -110,6 +116,8 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                       "more than {} requests or {} bytes are outstanding", kMaxOutstandingCount,
                       kMaxOutstandingBytes);
   }
+  if (request.is_base_read && request.kind == pb::IoRequest::BLOCK_STATUS)
+    claim_unix_nanoseconds_ = io.claim_unix_nanoseconds();
   const Time now = request.arrived_at;
   outstanding_work_size_ += request.get_work_size();
   flow_->set_demand(outstanding_count_, outstanding_work_size_, now);
@@ -130,7 +138,8 @@ void Session::admit_requests(Replica& replica, Time now) {
       return throttle_timer_.start(delay, [this] { advance_if_current(); });
     }
     next.admitted_at = now;
-    has_submitted_write_ |= next.is_write() || next.is_base_read;
+    has_submitted_write_ |=
+        next.is_write() || (next.is_base_read && next.kind == pb::IoRequest::READ);
     if (next.is_write()) {
       next.challenge = prover_.start_write(replica);
       unsequenced_writes_.push_back(std::move(next));
@@ -254,10 +263,15 @@ void Session::start_requests(Replica& replica, Time now) {
 }
 
 bool Session::establish_writer(Replica& replica) {
-  if (has_submitted_write_) claim_.reserve_number(context_.replicas, replica);
-  if (!context_.replicator.record_writer(replica, has_submitted_write_ ? writer_id_ : 0)) {
-    return false;
+  // A claim leaves no write behind, so the members forget its client's id as soon as it has a
+  // number.
+  const bool is_writer =
+      has_submitted_write_ || (claim_unix_nanoseconds_.has_value() && !claim_.is_accepted());
+  if (is_writer && !claim_.is_accepted()) {
+    if (!prepare_succession(replica)) return false;
+    claim_.reserve_number(context_.replicas, replica);
   }
+  if (!context_.replicator.record_writer(replica, is_writer ? writer_id_ : 0)) return false;
   if (const std::optional<std::uint64_t> number = claim_.take_offer()) {
     pb::ServerMessage message = make_message(0);
     message.set_offered_writer_number(*number);
@@ -266,8 +280,39 @@ bool Session::establish_writer(Replica& replica) {
   return claim_.is_accepted();
 }
 
+// Returns whether the client may take its number now. An old disk can forget a succession, so the
+// controller must know of one before it happens, unless the predecessor is known to have exited.
+bool Session::prepare_succession(Replica& replica) {
+  const std::uint64_t number = claim_.find_new_number(replica);
+  if (number == 0) return true;
+  const Time now = context_.runtime.get_time();
+  WriterTable::LastClaim& last_claim = context_.replicator.get_writers().get_last_claim(pair_id_);
+  const bool has_rival = claim_.has_rival(replica);
+  // Without a common order, two clients that claim the segments at once would end each other.
+  const bool is_overtaken = has_rival && claim_unix_nanoseconds_.has_value() &&
+                            *claim_unix_nanoseconds_ < last_claim.unix_nanoseconds &&
+                            now < last_claim.reserved_at + kOvertakenClaimDelay;
+  const bool is_unrecorded =
+      has_rival && replica.get_config().min_witness_number() < number &&
+      context_.proofs.lease_source.get_feature_level() >= FeatureLevel::kLevel3;
+  if (!is_overtaken && !is_unrecorded) {
+    last_claim = {claim_unix_nanoseconds_.value_or(0), now};
+    return true;
+  }
+  if (succession_timer_.is_pending()) return false;
+  succession_timer_.start(kSuccessionRetryInterval, [this] { advance_if_current(); });
+  if (is_overtaken) return false;
+  pb::Proposal proposal;
+  proposal.set_kind(pb::Proposal::SUPERSEDE_WRITER);
+  proposal.set_volume_id(pair_id_);
+  proposal.set_epoch(replica.get_epoch());
+  proposal.set_writer_number(number);
+  context_.send_proposal(proposal);
+  return false;
+}
+
 Status Session::accept_writer_number(Replica& replica, std::uint64_t number) {
-  if (!claim_.accept_offer(number)) {
+  if (!claim_.accept_offer(replica, number)) {
     return make_error(StatusCode::kInvalidArgument, "writer number {} is not on offer", number);
   }
   advance(replica);
@@ -342,11 +387,34 @@ bool Session::may_sequence_write_to(ByteRange range, Time read_arrived_at) const
              [&](const auto* requests) { return std::ranges::any_of(*requests, is_overlapping); });
 }
 
+// Only the holder's client knows of the writes that it has not sent, and whether anybody waits.
+bool Session::admit_peer_read(const Request& read) {
+  if (may_sequence_write_to(read.range, read.arrived_at)) return false;
+  if (!supports_barrier_checks_ || passed_check_number_ >= read.barrier_check_number) return true;
+  if (sent_check_number_ == passed_check_number_) {
+    sent_check_number_ = ++context_.last_barrier_check_number;
+    pb::ServerMessage message = make_message(0);
+    message.set_barrier_check_number(sent_check_number_);
+    connection_.send(message);
+  }
+  return false;
+}
+
+Status Session::pass_barrier_check(std::uint64_t number) {
+  if (number != sent_check_number_)
+    return make_error(StatusCode::kInvalidArgument, "barrier check {} is not outstanding", number);
+  passed_check_number_ = number;
+  context_.replicas.notify_change(pair_id_);
+  return {};
+}
+
 // A client without a writer_id shares its predecessor's, so a base read needs its own rule.
 bool Session::can_start_read(const Replica& replica, const Request& request) const {
-  const Session* holder = find_holder_ ? find_holder_() : nullptr;
-  if (holder != nullptr && holder->may_sequence_write_to(request.range, request.arrived_at))
-    return false;
+  if (request.is_probe) return replica.contains(request.range);
+  if (find_holder_) {
+    Session* holder = find_holder_();
+    if (holder == nullptr || !holder->admit_peer_read(request)) return false;
+  }
   return replica.contains(request.range) &&
          (!replica.may_lack_writes_of_others(writer_id_) || is_bug_injected("read_unsettled")) &&
          (!request.is_base_read || (replica.has_every_write() && claim_.is_accepted()));
@@ -432,7 +500,7 @@ void Session::describe_blocks(Request request, const ChangePage& page) {
 }
 
 void Session::finish_read(Replica& replica, Request request) {
-  if (!is_bug_injected("read_uncommitted")) {
+  if (!request.is_probe && !is_bug_injected("read_uncommitted")) {
     request.sequence = replica.find_uncommitted_write(request.range);
   }
   if (try_reply_to_read(replica, request, context_.runtime.get_time())) return;
@@ -455,6 +523,7 @@ bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
   if (replica.is_paired() && committed_sequence >= inherited_sequence_) {
     request.reply->set_sequence(committed_sequence);
   }
+  if (request.is_probe) request.reply->set_has_no_other_writer(!claim_.has_rival(replica));
   request.ticket.finish(now);
   send_reply(request, now);
   return true;

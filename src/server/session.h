@@ -7,6 +7,7 @@
 
 #include "protocol/client_config.h"
 #include "protocol/data.pb.h"
+#include "protocol/membership.pb.h"
 #include "recovery/repairer.h"
 #include "replication/replica_table.h"
 #include "replication/replicator.h"
@@ -30,6 +31,8 @@ struct SessionContext {
   ActivityReporter& activity;
   RequestStatistics reads;
   RequestStatistics writes;
+  std::function<void(const pb::Proposal&)> send_proposal;
+  std::uint64_t last_barrier_check_number = 0;
 };
 
 // A client without an id counts as one writer for its whole attachment.
@@ -52,7 +55,7 @@ class Session {
   // The client's writes have waited since `time`, in earlier sessions.
   void inherit_writer_wait(Time time) { inherited_wait_since_ = time; }
   // For the peer of a live migration. The function returns the holder's session, or null.
-  void set_holder_finder(std::function<const Session*()> find_holder) {
+  void set_holder_finder(std::function<Session*()> find_holder) {
     find_holder_ = std::move(find_holder);
   }
   // Fails if the request breaks the protocol.
@@ -60,6 +63,8 @@ class Session {
                         Buffer payload);
   // Fails if `number` is not on offer.
   Status accept_writer_number(Replica& replica, std::uint64_t number);
+  // Fails if that check is not outstanding.
+  Status pass_barrier_check(std::uint64_t number);
   // Does all that the replica's present state allows.
   void advance(Replica& replica);
   // Tells the client of a new config, and applies its limits.
@@ -80,7 +85,9 @@ class Session {
     Time arrived_at;
     Time admitted_at;  // By the volume's I/O limits.
     bool is_base_read = false;
-    ClientCut cut;  // The pair passes it before this write.
+    bool is_probe = false;
+    std::uint64_t barrier_check_number = 0;  // The first that is sent after its arrival.
+    ClientCut cut;                           // The pair passes it before this write.
     // A large write may be sequenced in pieces. The request itself is the last one, and the earlier
     // ones, which cover `split_length` bytes, get no reply.
     bool is_piece = false;
@@ -112,6 +119,7 @@ class Session {
   void admit_requests(Replica& replica, Time now);
   // Returns whether both members have recorded the client as the writer, and the client knows.
   bool establish_writer(Replica& replica);
+  bool prepare_succession(Replica& replica);
   void start_admitted_reads(Replica& replica, Time now);
   bool try_sequence_write(Replica& replica, Time now);
   void sort_oversized_writes(const Replica& replica);
@@ -119,6 +127,8 @@ class Session {
   void suspend_pinning_writes();
   void remove_outstanding(const Request& request, Time now);
   [[nodiscard]] bool may_sequence_write_to(ByteRange range, Time read_arrived_at) const;
+  // Whether the holder lets the peer's `read` start. If need be, it asks its client.
+  bool admit_peer_read(const Request& read);
   [[nodiscard]] bool can_start_read(const Replica& replica, const Request& request) const;
   void start_read(Replica& replica, Request request);
   void handle_content(Request request, ReadResult content);
@@ -136,9 +146,14 @@ class Session {
   std::uint64_t id_;
   std::uint64_t writer_id_;
   WriterClaim claim_;
-  bool has_submitted_write_ = false;  // Or a base read.
+  bool has_submitted_write_ = false;                     // Or a base read.
+  std::optional<std::uint64_t> claim_unix_nanoseconds_;  // Present if it has submitted a claim.
+  Timer succession_timer_{context_.runtime};
   bool has_abandoned_writes_;
-  std::function<const Session*()> find_holder_;
+  bool supports_barrier_checks_;
+  std::uint64_t sent_check_number_ = 0;
+  std::uint64_t passed_check_number_ = 0;
+  std::function<Session*()> find_holder_;
   PairId pair_id_;
   std::uint64_t instance_;
   std::uint64_t generation_;

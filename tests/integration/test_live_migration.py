@@ -4,6 +4,7 @@ import contextlib
 import json
 import socket
 import tempfile
+import time
 from pathlib import Path
 
 import nbd
@@ -235,6 +236,57 @@ def test_destination_reads_after_the_writes_of_a_client_that_has_exited(start_cl
     cluster.cli.run("volume", "set-limits", "data", "--iops", "300")
     assert is_complete or poll_command(destination, cookie, 60)
     assert buffer.to_bytearray() == read_range(migration.source, 4096, offset)
+
+
+@pytest.mark.parametrize("fault", ["pause", "upgrade", "failover"])
+def test_destination_reads_after_the_abandoned_writes_of_an_absent_source(start_cluster, fault):
+    write_count = 600  # More than the agent sends to the primary at once.
+    cluster = start_cluster(agents=2)
+    migration = Migration(cluster)
+    destination = migration.attach_destination()
+    cluster.cli.run("volume", "set-limits", "data", "--iops", "2")
+    writer = connect_nbd(migration.source_uri)
+    cookies = [start_write(writer, b"n" * 4096, index * 8192) for index in range(write_count)]
+    assert poll_command(writer, cookies[6], 60)
+    if fault != "upgrade":
+        cluster.pause_processes("agent-1")
+    del writer
+    if fault == "failover":
+        cluster.kill_processes(cluster.get_volume("data")["primary"])
+    offset = (write_count - 1) * 8192
+    buffer = nbd.Buffer(4096)
+    cookie = destination.aio_pread(buffer, offset)
+    if fault == "upgrade":
+        cluster.restart_processes("agent-1")
+    cluster.cli.run("volume", "set-limits", "data", "--iops", "0")
+    is_complete = poll_command(destination, cookie, 4)
+    if fault != "upgrade":
+        cluster.resume_processes("agent-1")
+    assert is_complete or poll_command(destination, cookie, 60)
+    assert buffer.to_bytearray() == read_range(migration.source, 4096, offset)
+
+
+def test_forced_detach_of_a_dead_source_releases_the_reads_of_the_destination(start_cluster):
+    cluster = start_cluster(agents=2)
+    destination = Migration(cluster).attach_destination()
+    cluster.kill_processes("agent-1")
+    buffer = nbd.Buffer(7)
+    cookie = destination.aio_pread(buffer, 0)
+    cluster.cli.run("volume", "detach", "data", "--force", "--host", "agent-1")
+    assert poll_command(destination, cookie, 30)
+    assert buffer.to_bytearray() == b"initial"
+
+
+def test_source_reads_after_a_hand_back_that_follows_the_death_of_the_primary(start_cluster):
+    cluster = start_cluster(agents=2)
+    cluster.cli.run("recovery", "pause", "--zone", "a")
+    migration = Migration(cluster, ["--standby", "off"])
+    destination = migration.attach_destination()
+    write_range(destination, b"DEST")
+    time.sleep(2)  # The destination settles after 0.5 s without a write.
+    cluster.kill_processes(cluster.get_volume("data")["primary"])
+    cluster.cli.run("volume", "hand-back", "data")
+    assert read_range(migration.source, 7, timeout_seconds=15) == b"DESTial"
 
 
 def test_later_writes_of_a_throttled_source_do_not_delay_the_destination(start_cluster):

@@ -3,7 +3,7 @@
 import nbd
 import pytest
 
-from harness import MIB, connect_nbd, poll_command, read_range, write_range
+from harness import MIB, connect_nbd, poll_command, read_range, wait_until, write_range
 from harness.api import Api
 from test_agent_upgrade import start_write
 from test_attachment_identity import call_agent
@@ -59,3 +59,90 @@ def test_first_write_does_not_wait_for_a_degraded_segment(cluster):
     assert not handle.aio_command_completed(cookie)
     cluster.start_processes(server)
     assert poll_command(handle, cookie, 60)
+
+
+def is_acknowledged(handle, cookie, timeout_seconds):
+    try:
+        return poll_command(handle, cookie, timeout_seconds)
+    except nbd.Error:
+        return False
+
+
+def can_write(handle, offset):
+    try:
+        write_range(handle, b"data", offset)
+    except nbd.Error:
+        return False
+    return True
+
+
+def find_other_segment(segments, server):
+    return next(entry for entry in segments if server not in (entry["primary"], entry["mirror"]))
+
+
+def test_successor_writes_nothing_until_it_has_claimed_a_degraded_segment(start_cluster):
+    cluster, uris = share_attachment(start_cluster)
+    cluster.cli.run("recovery", "pause", "--zone", "a")
+    cluster.cli.run("volume", "resize", "db", "--size", 16 * MIB)
+    first, second = map(connect_nbd, uris)
+    write_range(first, b"first")
+    segments = cluster.get_volume("db")["segments"]
+    server = segments[0]["mirror"]
+    cluster.pause_processes("agent-1")
+    cluster.kill_processes(server)
+    cluster.wait_for_health("db", "degraded")
+    cookie = start_write(second, b"second", find_other_segment(segments, server)["offset"])
+    assert not poll_command(second, cookie, 4)
+    cluster.start_processes(server)
+    assert poll_command(second, cookie, 60)
+    cluster.kill_processes(
+        "agent-2", *[process.name for process in cluster.list_processes("controller")])
+    cluster.resume_processes("agent-1")
+    assert not is_acknowledged(first, start_write(first, b"stale", 0), 10)
+
+
+def test_one_of_two_clients_that_begin_at_once_keeps_writing(start_cluster):
+    cluster, uris = share_attachment(start_cluster)
+    cluster.cli.run("volume", "resize", "db", "--size", 64 * MIB)
+    handles = list(map(connect_nbd, uris))
+    cookies = [start_write(handle, b"data", 0) for handle in handles]
+    for handle, cookie in zip(handles, cookies):
+        is_acknowledged(handle, cookie, 30)
+    results = [[can_write(handle, offset) for offset in range(0, 64 * MIB, 2 * MIB)]
+               for handle in handles]
+    assert sorted(map(set, results), key=any) == [{False}, {True}]
+
+
+def test_restarted_agent_writes_without_a_controller_and_beside_a_degraded_segment(cluster):
+    cluster.cli.run("recovery", "pause", "--zone", "a")
+    segments = create_segmented_volume(cluster, "db", 8 * MIB, MIB, "--standby", "off")["segments"]
+    uri = cluster.attach_volume("db")
+    write_range(connect_nbd(uri), b"data")
+    controllers = [process.name for process in cluster.list_processes("controller")]
+    cluster.pause_processes(*controllers)
+    cluster.kill_processes("agent-1")
+    cluster.start_processes("agent-1")
+    write_range(connect_nbd(uri), b"more")
+    cluster.resume_processes(*controllers)
+    server = segments[-1]["primary"]
+    cluster.kill_processes(server, "agent-1")
+    cluster.start_processes("agent-1")
+    write_range(connect_nbd(uri), b"last", find_other_segment(segments, server)["offset"])
+
+
+def test_segment_that_was_only_claimed_is_read_after_its_writer_has_crashed(cluster):
+    cluster.cli.run("recovery", "pause", "--zone", "a")
+    segments = create_segmented_volume(cluster, "db", 8 * MIB, MIB, "--standby", "off")["segments"]
+    uri = cluster.attach_volume("db")
+    handle = connect_nbd(uri)
+    write_range(handle, b"data")
+    index = next(index for index, entry in enumerate(segments)
+                 if entry["primary"] != segments[0]["primary"])
+    server = segments[index]["primary"]
+    assert read_range(handle, 4, index * MIB) == bytes(4)
+    cluster.pause_processes("agent-1")
+    cluster.kill_processes(server, "agent-1")
+    cluster.start_processes("agent-1")
+    wait_until(lambda: cluster.get_volume("db")["segments"][index]["primary"] != server,
+               "the failover")
+    assert read_range(connect_nbd(uri), 4, index * MIB, timeout_seconds=15) == bytes(4)

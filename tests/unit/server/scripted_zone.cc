@@ -94,6 +94,12 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
       members.add_node_ids(servers.at(index).member.node_id());
   } else if (message.has_proposal()) {
     proposals.push_back(message.proposal());
+    if (message.proposal().kind() == pb::Proposal::SUPERSEDE_WRITER) {
+      config.set_min_witness_number(
+          std::max(config.min_witness_number(), message.proposal().writer_number()));
+      config.set_version(config.version() + 1);
+      *reply.mutable_update()->add_configs() = config;
+    }
   }
   connection.send(reply);
 }
@@ -215,8 +221,9 @@ void ScriptedZone::corrupt_blocks(std::size_t index, char value) {
   }
 }
 
-AttachedVolume& ScriptedZone::open_client() {
-  Client& client = clients_.emplace_back(world, "client-" + std::to_string(clients_.size()));
+AttachedVolume& ScriptedZone::open_client(std::uint64_t lock_id) {
+  Client& client =
+      clients_.emplace_back(world, "client-" + std::to_string(clients_.size()), lock_id);
   client.volume = client.client.open_volume({.zone = "a", .config = config});
   return *client.volume;
 }

@@ -84,7 +84,7 @@ class ScriptedZone {
   void corrupt_blocks(std::size_t index, char value);
 
   // Opens the present attachment in a new client.
-  AttachedVolume& open_client();
+  AttachedVolume& open_client(std::uint64_t lock_id = 0);
   sim::Process& get_client_process(int index) {
     return std::next(clients_.begin(), index)->process;
   }
@@ -111,8 +111,8 @@ class ScriptedZone {
 
  private:
   struct Client {
-    explicit Client(sim::World& world, const std::string& name)
-        : process(world, {Role::kAgent, "", name}), client(process, process) {}
+    Client(sim::World& world, const std::string& name, std::uint64_t lock_id)
+        : process(world, {Role::kAgent, "", name}), client(process, process, lock_id) {}
     sim::Process process;
     BlockClient client;
     std::unique_ptr<AttachedVolume> volume;

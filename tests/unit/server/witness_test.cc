@@ -1,6 +1,5 @@
 // What lets a restarted replica serve, or be copied, while its peer is away.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/server/scripted_zone.h"
@@ -97,8 +96,7 @@ TEST_F(WitnessTest, WriterVerifiesTheMirrorOnceItIsThePrimary) {
   EXPECT_EQ(servers[1].condition, pb::ReplicaCondition::LONE);
 }
 
-// A known issue: only the members know that a second client has superseded the writer.
-TEST_F(WitnessTest, SupersededWriterVerifiesAnOldDiskThatForgotItsSuccessor) {
+TEST_F(WitnessTest, SupersededWriterDoesNotVerifyAnOldDiskThatForgotItsSuccessor) {
   const sim::Medium::Image image = servers[0].medium->get_image();
   world.get_fabric().set_isolated("client-0", true);
   ASSERT_TRUE(write_value(open_client(), kWitnessedBlock, 'b'));
@@ -109,8 +107,39 @@ TEST_F(WitnessTest, SupersededWriterVerifiesAnOldDiskThatForgotItsSuccessor) {
   world.get_fabric().reset_connections("client-0");
   world.get_fabric().heal();
   start_server(0);
-  const std::optional<char> value = read_value(writer_, kWitnessedBlock);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, 'a') << "old data", "old data");
+  EXPECT_EQ(read_value(writer_, kWitnessedBlock), std::nullopt);
+  EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::UNPROVEN);
+  start_server(1);
+  EXPECT_EQ(read_in_new_client(), 'b');
+}
+
+TEST_F(WitnessTest, SuccessorVerifiesIt) {
+  AttachedVolume& successor = open_client();
+  ASSERT_TRUE(write_value(successor, kWitnessedBlock, 'b'));
+  kill_server(1);
+  restart_server(0);
+  EXPECT_EQ(read_value(successor, kWitnessedBlock), 'b');
+}
+
+TEST_F(WitnessTest, SuccessorWaitsForTheControllerAndMeanwhileSupersedesNobody) {
+  get_controller().pause();
+  const PendingWrite write = start_write(open_client(), kWitnessedBlock, 'b');
+  world.run_for(3s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(write_value(writer_, kWitnessedBlock, 'c'));
+  get_controller().resume();
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 10s));
+  EXPECT_TRUE((*write)->ok());
+}
+
+TEST_F(WitnessTest, FirstWriterOfAnAttachmentAndSuccessorWithItsLockNeedNoController) {
+  constexpr std::uint64_t kLockId = 7;
+  force_new_attachment({0, 1});
+  world.run_for(1s);
+  get_controller().pause();
+  EXPECT_TRUE(write_value(open_client(kLockId), kWitnessedBlock, 'b'));
+  get_client_process(1).pause();
+  EXPECT_TRUE(write_value(open_client(kLockId), kWitnessedBlock, 'c'));
 }
 
 TEST_F(WitnessTest, PeerWithoutAReplicaReleasesIt) {

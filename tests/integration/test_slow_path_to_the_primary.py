@@ -5,7 +5,6 @@ import subprocess
 import pytest
 
 from harness import MIB, connect_nbd, generate_data, poll_command, write_range
-from harness.known_issue import check_promise, mark_known_issue
 from test_agent_upgrade import start_write
 
 # An overloaded machine can cause a failover of its own, but hardly in each round.
@@ -13,7 +12,6 @@ ROUND_COUNT = 4
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
-@mark_known_issue("A client stays with a primary whose path is very slow")
 def test_client_leaves_a_primary_whose_path_is_very_slow(start_cluster):
     cluster = start_cluster(netns=True)
     hosts = {process.name: process.host for process in cluster.list_processes()}
@@ -40,6 +38,6 @@ def test_client_leaves_a_primary_whose_path_is_very_slow(start_cluster):
               }}
             }}""")
         cookie = start_write(handle, generate_data(8 * MIB), 0)
-        check_promise(poll_command(handle, cookie, 15), "no reply within 15 s")
+        assert poll_command(handle, cookie, 15), "no reply within 15 s"
         run_in_router("nft", "delete table ip faults")
         run_in_router("tc", "qdisc", "del", "dev", device, "root")

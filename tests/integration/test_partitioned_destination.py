@@ -5,14 +5,12 @@ import nbd
 import pytest
 
 from harness import connect_nbd, poll_command, read_range, write_range
-from harness.known_issue import check_promise, mark_known_issue
 
 # An overloaded machine can cause a failover of its own, but hardly in each round.
 ROUND_COUNT = 3
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
-@mark_known_issue("A migration's destination that cannot reach the primary causes no failover")
 def test_destination_that_is_cut_off_from_the_primary_reads(start_cluster):
     cluster = start_cluster(netns=True, agents=2)
     nft_command = ["ip", "netns", "exec", cluster.get_router_namespace(), "nft"]
@@ -33,5 +31,5 @@ def test_destination_that_is_cut_off_from_the_primary_reads(start_cluster):
               }}
             }}"""], check=True)
         cookie = destination.aio_pread(nbd.Buffer(4), 0)
-        check_promise(poll_command(destination, cookie, 8), "no reply within 8 s")
+        assert poll_command(destination, cookie, 8), "no reply within 8 s"
         subprocess.run([*nft_command, "delete table ip faults"], check=True)
