@@ -467,15 +467,22 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
       has_committed ? call->send_reply(reply) : reply_after_confirmation(call, reply);
     };
     const char* action = get_durable_action(request);
-    action != nullptr ? wait_until_stored(call, id, action, send_reply) : send_reply();
+    if (action == nullptr) return send_reply();
+    wait_until_stored(call, id, action, [this, call, id, send_reply] {
+      call->get_request().has_delete_volume() ? configs_.fence_segments(id, send_reply)
+                                              : send_reply();
+    });
   };
   const Request& request = call->get_request();
   if (request.has_detach_volume() || request.attach_volume().is_migration() ||
       request.has_promote_copy()) {
     wait_for_fences(call, id, std::move(send));
   } else if (request.change_snapshot().action() == pb::ChangeSnapshot::DELETE) {
-    wait_until_stored(call, id, "deletion of a snapshot",
-                      [this, call] { reply_with_snapshots(call); });
+    // Until a segment's members have heard of a deletion, they serve the snapshot.
+    configs_.fence_segments(id, [this, call, id] {
+      wait_until_stored(call, id, "deletion of a snapshot",
+                        [this, call] { reply_with_snapshots(call); });
+    });
   } else if (request.has_change_snapshot()) {
     if (has_committed) snapshots_.permit_refusal(request, id);
     snapshots_.wait_for_outcome(call, id, [this, call](const Status& outcome) {

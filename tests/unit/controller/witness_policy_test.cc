@@ -29,6 +29,25 @@ class WitnessPolicyTest : public ZoneTest {
   FakeNode& mirror_ = get_node(NodeId(2));
 };
 
+TEST_F(WitnessPolicyTest, SuccessionOutlastsTheLeaderAndKeepsTheEpoch) {
+  const std::uint64_t epoch = primary_.configs.at(id_).epoch();
+  for (const std::uint64_t writer_number : {3, 2}) {
+    pb::NodeToController message;
+    pb::Proposal& proposal = *message.mutable_proposal();
+    proposal.set_kind(pb::Proposal::SUPERSEDE_WRITER);
+    proposal.set_volume_id(id_);
+    proposal.set_epoch(epoch);
+    proposal.set_writer_number(writer_number);
+    primary_.send(message);
+    world_.run_for(100ms);
+  }
+  replace_leader();
+  mirror_.configs.clear();
+  register_mirror();
+  EXPECT_EQ(mirror_.configs.at(id_).min_witness_number(), 3);
+  EXPECT_EQ(mirror_.configs.at(id_).epoch(), epoch);
+}
+
 TEST_F(WitnessPolicyTest, UnprovenMirrorBecomesThePrimaryAndNamesTheAwaitedServer) {
   report_unproven(mirror_, id_);
   primary_.process.pause();
