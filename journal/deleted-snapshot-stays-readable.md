@@ -25,10 +25,10 @@ server answer while it had a lease or was paired. The cut-off member still serve
 
 ## Cost and limits
 
-A snapshot with one live member is not read without a controller, like a degraded volume. A deletion waits until each member of the first
-pair has it or has lost its lease. The members of other segments hear of it just afterwards, and a silent one answers until its lease of 1 s has expired.
+A snapshot with one live member is not read without a controller, like a degraded volume. A deletion waits until each member has it or has lost its lease,
+which takes up to 1 s with a silent one. At first it waited only for the first segment's members, and a review showed that the others could serve for that second.
 
 ## Tests
 
-`test_snapshot_attachments.py`, `BlockClientTest.SnapshotIsNotReadFromTheOnlyMemberThatHasLostTheController`,
+`test_snapshot_attachments.py`, `SnapshotDeletionTest`, `BlockClientTest.SnapshotIsNotReadFromTheOnlyMemberThatHasLostTheController`,
 `BlockClientTest.SnapshotIsReadThroughAnOutageOfTheController` and `BlockClientTest.SnapshotEndsAlthoughBothMembersHaveMissedItsDeletion`.

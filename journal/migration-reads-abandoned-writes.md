@@ -21,13 +21,24 @@ that had a sequence number, and not after those that waited for the limit or wer
 The destination's reads wait for the source's abandoned writes, which on a degraded volume means for the second copy. The source sends
 its writes in flight once more when the barrier begins and ends.
 
-## What remains
+## A source that cannot announce them
 
-A write that has not reached the primary is covered only once the source's notice has. If the source's agent is paused or cut off when its
-client exits, the destination can read the old content first. Dropping the unsent writes would not cover those in the network. Asking the
-source before each read would, but then a dead source would stop the destination's reads. A complete fix has the primary return any write
-that a peer's read has overtaken, so that the source can drop it; that was not built. `known_issues/test_migration_with_paused_source.py` shows the gap.
+Testers of that fix found five more ways: the source's agent was paused or upgraded, the primary failed or was moved so that the destination
+opened its session first, or the agent had not noticed the exit of a client whose connection it was not reading. In each the primary
+took the absence of a notice for the absence of abandoned writes.
 
-## Test
+Now a read of the other host needs the holder's session, and the answer to a *barrier check* that the primary has sent after the read
+arrived. The agent asks the kernel which of its writers have exited, and answers once it has no barrier. An idle holder keeps a session
+during a migration, and the client's own probes are exempt.
 
-`test_destination_reads_after_the_writes_of_a_client_that_has_exited` in `test_live_migration.py`.
+The alternative was to return every write that a read had overtaken, so that the source could drop it. A dead source would then not stop the
+destination's reads. It was not built: the queue merges the writes of several clients, and an upgraded agent no longer has the requests to resubmit those of
+the live ones.
+
+That costs a round trip to the source for each batch of reads. While the holder's agent is away, the other host reads only after its first write,
+a forced detach or a hand-back. An agent of 0.3.0 or earlier answers no check, so it is not asked.
+
+## Tests
+
+`test_destination_reads_after_the_writes_of_a_client_that_has_exited`, `test_destination_reads_after_the_abandoned_writes_of_an_absent_source` and
+`test_forced_detach_of_a_dead_source_releases_the_reads_of_the_destination` in `test_live_migration.py`, and `barrier.pml` with three controls.

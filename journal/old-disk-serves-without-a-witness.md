@@ -46,9 +46,7 @@ all of the volume's data to go, and only an operator could discard it otherwise.
 ## What remains
 
 - A forced removal is the operator's statement that the peer's data is gone. If it is not, and the remaining disk is old, that disk serves.
-- Two live clients of one attachment, as on a cloned host: the superseded one can verify an old disk that has forgotten its successor. Only the
-  members know of the succession. Recording each succession in etcd would make every new writer wait for a controller, and dropping the writer as a witness would
-  stop every attached volume whose other server is slow to return from a power loss. `SupersededWriterVerifiesAnOldDiskThatForgotItsSuccessor` is its expected failure.
+- A superseded client could verify an old disk. That has [its own fix](superseded-writer-vouches-for-an-old-disk.md).
 
 ## Cost
 

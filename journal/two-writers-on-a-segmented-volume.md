@@ -21,14 +21,35 @@ checks the segments that it holds. Otherwise a superseded client would supersede
 | Wait for every claim without a timeout | After a crash of the agent, one degraded or lost segment would stop the writes to all others |
 | Drop the claim of a segment that does not answer | The earlier client could go on writing there |
 
+## The segment that did not answer
+
+The first fix went on after 1 s without a segment's reply. A review of it showed that the earlier client then kept writing to that
+segment, and that two clients which began at once each won some segments. Both could write until they had ended each other.
+
+A round of claims now ends with a check. The client probes every segment, and writes only if it still holds the claimed ones, and
+the primaries of the others know that no other running client has their number. A lone primary answers that probe, so a restarted
+agent still writes beside a degraded segment. It is recognized by the lock id that
+[the fix for superseded witnesses](superseded-writer-vouches-for-an-old-disk.md) added. Of two clients, the one that checks later sees the other's claims.
+
+`segments.pml` found a fault in two drafts. The first accepted a segment whose queued claim had taken effect during the check, which
+hid a rival that had meanwhile claimed a segment that was already probed. The second probed the claimed segments last, which does not
+help if the rival's new segment is an unclaimed one. Now such a check is repeated.
+
+To order simultaneous claims, each carries the time at which its client began, and a primary holds an earlier one for 5 s. A refusal was
+rejected, because a clock that had stepped back would then end a rightful writer. Claiming segment 0 first was rejected, because
+every first write would wait for that segment's second copy.
+
+## Segments that were only claimed
+
+A tester of the first fix found that a claim recorded the client's id like a write. After a crash of the agent and of a primary, reads of a
+segment that nobody had written then waited for its second copy. The members now forget the id as soon as the claim has its number.
+
 ## Cost and limits
 
-The first write waits for one round trip and flush in every segment, and for 1 s more if one of them has a single live copy. That
-segment's claim stays queued, and is reported as a waiting request. Until it completes, the earlier client can have a write to that
-one segment acknowledged, unless it has noticed its end in another. An agent notices within 8 s while it reaches the controller. Two
-clients that begin to write at the same moment can end each other.
+The first write takes two round trips and a flush in every segment. It waits for a segment without a live copy, and for the second
+copy of a degraded one that may have another writer; [Segments](../docs/segments.md#one-writer) has the cases. A client that is paused for more than 5 s
+with a queued claim can end its successor. No write is lost then, but both clients fail.
 
 ## Tests
 
-`test_first_write_to_any_segment_supersedes_the_writer_of_all` and `test_first_write_does_not_wait_for_a_degraded_segment` in
-`test_segment_writers.py`.
+`test_segment_writers.py`, and `segments.pml` with four controls.
