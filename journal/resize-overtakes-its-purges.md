@@ -8,6 +8,14 @@
 
 **Failed attempt.** The controller's wait alone was not enough: the test still failed in one of two runs. The assumption that the member's retry timer was running was wrong.
 
-**Cost.** A resize that a member really cannot hold stays pending for up to 3 s longer. A shard that takes more than about 2 s to apply a purge can still cause the rollback.
+**Cost.** A resize that a member really cannot hold stays pending for up to 3 s longer.
 
 **Test.** `test_resize_waits_for_the_purges_of_other_shards` in `test_purges.py`.
+
+## A shard that takes longer
+
+A fixed 3 s left the same loss for a shard that needs more than about 2 s, as a review of the first fix noted. The controller now knows when each shard has stored its tombstones, from the acknowledgements of its configs. On a disk with several shards, a refusal is final only 1.5 s after all of them have stored the tombstones that preceded it.
+
+**Cost.** While a shard of the disk is paused, a refused resize stays pending. It can be cancelled. Every real refusal on such a disk takes 1.5 s.
+
+**Test.** `OperationTest.ResizeWaitsUntilAnotherShardOfTheDiskHasAppliedItsPurges`.

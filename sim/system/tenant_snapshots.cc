@@ -100,15 +100,8 @@ void Tenant::create_clones(const pb::SnapshotPlan::Entry& snapshot, std::uint64_
       std::max(get_volume_size(get_history().back()), snapshot.label().volume_size_bytes()));
   create.mutable_source_volume()->set_volume_id(volume_id_);
   create.set_source_snapshot_name(snapshot.label().name());
-  call_controller(request, [this, snapshot, remaining_count, name = create.name(),
+  call_controller(request, [this, snapshot, remaining_count,
                             clone_ids](const Result<pb::ControllerReply>& reply) mutable {
-    if (absl::IsAborted(reply.status())) {
-      pb::ControllerRequest deletion;
-      deletion.mutable_delete_volume();
-      deletion.mutable_volume()->set_name(name);
-      return call_controller(deletion,
-                             [this, clone_ids](const auto&) { replace_by_clone(clone_ids); });
-    }
     if (!reply.ok()) return replace_by_clone(std::move(clone_ids));
     const VolumeId id = clone_ids.emplace_back(reply->volume().config().volume_id());
     spdlog::debug("CLONE volume {} of cut {:016x}", id, snapshot.cut_id());

@@ -92,6 +92,9 @@ class IoQueue {
   [[nodiscard]] std::uint64_t get_oldest_request_id() const {
     return in_flight_.empty() ? 0 : in_flight_.front().request_id;
   }
+  [[nodiscard]] std::uint64_t get_newest_request_id() const {
+    return in_flight_.empty() ? 0 : in_flight_.back().request_id;
+  }
 
  private:
   // A lone primary holds writes, and reads that overlap them. Separate windows leave room for the

@@ -15,11 +15,13 @@ class ProgressTracker {
     bool has_request = false;
     bool has_write = false;
     std::uint64_t oldest_request_id = 0;  // Of those in flight, or 0.
+    std::uint64_t newest_request_id = 0;
   };
 
   void start_interval(const Sample& sample, Time now) {
     interval_started_at_ = now;
     oldest_request_id_ = sample.oldest_request_id;
+    if (!stalled_since_) newest_request_id_ = sample.newest_request_id;
     if (!silent_since_) silent_since_ = now;
     if (sample.has_write && !write_waiting_since_) write_waiting_since_ = now;
   }
@@ -33,8 +35,11 @@ class ProgressTracker {
   bool finish_interval(const Sample& sample) {
     if (!sample.has_request) silent_since_.reset();
     if (!sample.has_write) write_waiting_since_.reset();
+    // A stall lasts until all requests that were in flight at its start are answered.
     const bool is_oldest_waiting =
-        sample.oldest_request_id != 0 && sample.oldest_request_id == oldest_request_id_;
+        sample.oldest_request_id != 0 &&
+        (sample.oldest_request_id == oldest_request_id_ ||
+         (stalled_since_ && sample.oldest_request_id <= newest_request_id_));
     if (!silent_since_ && !write_waiting_since_ && !is_oldest_waiting) {
       stalled_since_.reset();
     } else if (!stalled_since_) {
@@ -53,6 +58,7 @@ class ProgressTracker {
  private:
   Time interval_started_at_;
   std::uint64_t oldest_request_id_ = 0;
+  std::uint64_t newest_request_id_ = 0;  // At the start of the stall, or else of the interval.
   std::optional<Time> stalled_since_;
   std::optional<Time> silent_since_;
   std::optional<Time> write_waiting_since_;

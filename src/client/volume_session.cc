@@ -766,7 +766,8 @@ pb::Open VolumeSession::make_open() const {
 }
 
 ProgressTracker::Sample VolumeSession::sample_queue() const {
-  return {!queue_.is_empty(), queue_.has_write(), queue_.get_oldest_request_id()};
+  return {!queue_.is_empty(), queue_.has_write(), queue_.get_oldest_request_id(),
+          queue_.get_newest_request_id()};
 }
 
 }  // namespace bulkhead

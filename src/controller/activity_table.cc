@@ -1,6 +1,7 @@
 #include "controller/activity_table.h"
 
 #include "protocol/segment_layout.h"
+#include "protocol/volume_attributes.h"
 
 namespace bulkhead {
 namespace {
@@ -20,6 +21,10 @@ void ActivityTable::apply_report(const pb::VolumeRecord& pair, const pb::PairAct
   const VolumeId id(pair.volume_id());
   // The store counts whole chunks, and the last one may end beyond the pair.
   const std::uint64_t stored_bytes = std::min(report.stored_bytes(), pair.size_bytes());
+  if (is_soft_deleted(pair)) {
+    soft_deleted_bytes_[id] = stored_bytes;
+    return;
+  }
   const auto [entry, is_new] = stored_bytes_.try_emplace(id, 0);
   TenantTotals& totals = tenants_[pair.tenant()];
   totals.pair_count += is_new ? 1 : 0;
@@ -28,6 +33,21 @@ void ActivityTable::apply_report(const pb::VolumeRecord& pair, const pb::PairAct
     active_pairs_[id] = {get_owner_id(pair), report.rates(), runtime_.get_time()};
   } else {
     active_pairs_.erase(id);
+  }
+}
+
+void ActivityTable::update_pair(const pb::VolumeRecord& pair) {
+  const VolumeId id(pair.volume_id());
+  if (pair.is_deleted()) {
+    soft_deleted_bytes_.erase(id);
+    erase_pair(pair);
+  } else if (is_soft_deleted(pair)) {
+    if (const auto stored_bytes = find_stored_bytes(id)) soft_deleted_bytes_[id] = *stored_bytes;
+    erase_pair(pair);
+  } else if (const auto entry = soft_deleted_bytes_.extract(id)) {
+    pb::PairActivity report;
+    report.set_stored_bytes(entry.mapped());
+    apply_report(pair, report);
   }
 }
 

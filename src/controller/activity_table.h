@@ -31,7 +31,9 @@ class ActivityTable {
   // Returns how often nodes should report in a zone of `pair_count` pairs.
   Duration update_report_interval(std::size_t pair_count);
   void apply_report(const pb::VolumeRecord& pair, const pb::PairActivity& report);
-  void erase_pair(const pb::VolumeRecord& pair);
+  // Call when the pair's record has changed. A soft-deleted pair counts nowhere, but keeps its
+  // stored bytes for an undelete, because an idle primary does not report them again.
+  void update_pair(const pb::VolumeRecord& pair);
 
   [[nodiscard]] std::optional<std::uint64_t> find_stored_bytes(VolumeId pair_id) const;
   [[nodiscard]] TenantTotals get_tenant_totals(const std::string& tenant) const;
@@ -41,6 +43,7 @@ class ActivityTable {
   void visit_active_pairs(absl::FunctionRef<void(const ActivePair&)> visit) const;
 
  private:
+  void erase_pair(const pb::VolumeRecord& pair);
   [[nodiscard]] Time get_oldest_current_time() const {
     return runtime_.get_time() - 3 * report_interval_;
   }
@@ -48,6 +51,7 @@ class ActivityTable {
   Runtime& runtime_;
   Duration report_interval_ = kActivityInterval;
   absl::flat_hash_map<VolumeId, std::uint64_t> stored_bytes_;
+  absl::flat_hash_map<VolumeId, std::uint64_t> soft_deleted_bytes_;
   absl::flat_hash_map<VolumeId, ActivePair> active_pairs_;
   absl::flat_hash_map<std::string, TenantTotals> tenants_;
 };

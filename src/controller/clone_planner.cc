@@ -196,6 +196,7 @@ void ClonePlanner::send_origin_requests(Origin& origin, const std::vector<Holder
     pb::OriginRequest request;
     request.set_cut_id(origin.cut_id);
     request.set_size_bytes(origin.size_bytes);
+    request.set_is_unreserved(zone_.feature_level >= FeatureLevel::kLevel3);
     // Each fetch begins with another holder.
     for (std::size_t index = 0; index < std::min(holders.size(), kMaxSourceCount); ++index) {
       const NodeId source_id = holders[(fetch_count + index) % holders.size()].node_id;
@@ -324,7 +325,9 @@ bool ClonePlanner::has_source_snapshot(const Origin& origin) const {
 }
 
 std::uint64_t ClonePlanner::estimate_staged_bytes(const Origin& origin) const {
-  return origin.size_bytes +
+  // An unreserved replica keeps only its room in the store's manifest.
+  return (zone_.feature_level >= FeatureLevel::kLevel3 ? std::min(origin.size_bytes, kMiB)
+                                                       : origin.size_bytes) +
          std::min(origin.size_bytes,
                   zone_.activity.find_stored_bytes(origin.source_id).value_or(0));
 }

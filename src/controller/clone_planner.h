@@ -80,7 +80,7 @@ class ClonePlanner {
   void schedule_advance(Origin& origin, Duration delay);
 
   [[nodiscard]] bool has_source_snapshot(const Origin& origin) const;
-  // Of a staged node, whose replica reserves the snapshot's size besides the data.
+  // Of a staged node, whose replica has a reservation besides the snapshot's data.
   [[nodiscard]] std::uint64_t estimate_staged_bytes(const Origin& origin) const;
   // The nodes that are up and can create a clone at once, those with the fewest clones first.
   [[nodiscard]] std::vector<Holder> list_holders(const Origin& origin) const;

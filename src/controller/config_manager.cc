@@ -89,7 +89,7 @@ void ConfigManager::publish_record(pb::VolumeRecord record, Callback on_publishe
   push_config(NodeId(record.primary_node_id()), id);
   push_config(NodeId(record.mirror_node_id()), id);
   if (record.is_deleted()) tombstones_.add_tombstone(record);
-  if (record.is_deleted() || is_soft_deleted(record)) zone_.activity.erase_pair(record);
+  zone_.activity.update_pair(record);
   const pb::VolumeRecord& published = zone_.volumes.publish(std::move(record));
   for (Observer& observer : observers_) observer(published);
   if (on_published) on_published();

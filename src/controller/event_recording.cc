@@ -27,6 +27,7 @@ pb::Event::Cause diagnose_member(const ZoneState& zone, const pb::VolumeRecord& 
 
 pb::Event::Cause to_event_cause(pb::WriteStall::Cause cause) {
   if (cause == pb::WriteStall::ONE_COPY) return pb::Event::OUT_OF_SYNC;
+  if (cause == pb::WriteStall::SNAPSHOT_SPACE) return pb::Event::SNAPSHOT_SPACE;
   return cause == pb::WriteStall::NEW_SESSION ? pb::Event::NEW_SESSION : pb::Event::SLOW_MEMBER;
 }
 
@@ -76,7 +77,11 @@ void record_client_wait(ZoneState& zone, const pb::VolumeRecord& pair,
   } else if (event.cause() == pb::Event::PLANNED || event.cause() == pb::Event::OUT_OF_SYNC) {
     event = make_replacement_event(zone, pb::Event::WAIT, pair, primary_id,
                                    NodeId(pair.mirror_node_id()));
-    if (event.cause() == pb::Event::PLANNED) event.set_cause(pb::Event::SLOW_MEMBER);
+    if (event.cause() == pb::Event::PLANNED) {
+      event.set_cause(zone.snapshot_usages.get_pair_usage(pair).is_waiting_for_space()
+                          ? pb::Event::SNAPSHOT_SPACE
+                          : pb::Event::SLOW_MEMBER);
+    }
   }
   event.set_duration_ms(report.wait_ms());
   record_pair_event(zone, std::move(event));
@@ -84,9 +89,9 @@ void record_client_wait(ZoneState& zone, const pb::VolumeRecord& pair,
 
 void record_activity(ZoneState& zone, NodeId sender_id, const pb::PairActivity& report) {
   const pb::VolumeRecord* pair = zone.volumes.find(VolumeId(report.pair_id()));
-  if (pair == nullptr || pair->is_deleted() || is_soft_deleted(*pair)) return;
+  if (pair == nullptr || pair->is_deleted()) return;
   if (sender_id == pair->primary_node_id()) zone.activity.apply_report(*pair, report);
-  if (!report.has_stall()) return;
+  if (!report.has_stall() || is_soft_deleted(*pair)) return;
   pb::Event event = make_pair_event(pb::Event::STALL, *pair, sender_id);
   event.set_cause(to_event_cause(report.stall().cause()));
   event.set_other_node_id(report.stall().peer_node_id());

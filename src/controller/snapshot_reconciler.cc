@@ -55,6 +55,9 @@ void SnapshotReconciler::reconcile_volume(VolumeId id) {
   scheduled_ids_.erase(id);
   const pb::VolumeRecord* current = zone_.volumes.find(id);
   if (current == nullptr || current->is_deleted() || current->is_unconfirmed()) return;
+  // The scan finishes a clone with segments, because each check reads all of them.
+  if (!current->has_layout()) clones_.check_volume(id);
+  if (configs_.is_changing(id)) return schedule_reconciliation(id);
   pb::VolumeRecord record = *current;
   if (record.has_layout()) {
     segmented_volumes_.schedule_volume(get_owner_id(record));
@@ -85,7 +88,9 @@ void SnapshotReconciler::wait_for_outcome(const AdminCallPointer& call, VolumeId
   if (request.has_create_volume() && !request.create_volume().has_source_volume())
     return completion({});
   const pb::VolumeRecord* record = zone_.volumes.find(id);
-  if (record == nullptr || record->is_deleted())
+  const bool is_failed_clone = request.has_create_volume() && record != nullptr &&
+                               record->clone_state() == pb::VolumeRecord::CLONE_FAILED;
+  if (record == nullptr || (record->is_deleted() && !is_failed_clone))
     return completion(absl::AbortedError("the volume was deleted"));
   if (const std::optional<Status> outcome = find_outcome(request, *record))
     return completion(*outcome);
@@ -121,7 +126,7 @@ void SnapshotReconciler::wait_for_outcome(const AdminCallPointer& call, VolumeId
 
 std::optional<Status> SnapshotReconciler::find_outcome(const pb::ControllerRequest& request,
                                                        const pb::VolumeRecord& record) const {
-  if (request.has_create_volume()) return find_clone_outcome(zone_, record);
+  if (request.has_create_volume()) return clones_.find_outcome(record);
   const pb::ChangeSnapshot& change = request.change_snapshot();
   const pb::SnapshotCatalog& catalog = record.snapshots();
   if (change.action() == pb::ChangeSnapshot::DELETE) return Status();
@@ -153,6 +158,12 @@ std::optional<Status> SnapshotReconciler::find_outcome(const pb::ControllerReque
           StatusCode::kFailedPrecondition,
           "a server of volume {} has too little unreserved space: delete snapshots or volumes",
           record.name());
+    case pb::SNAPSHOT_NO_SLOT:
+      return make_error(StatusCode::kFailedPrecondition,
+                        "a server of volume {} keeps its limit of 255 snapshots of it, which "
+                        "includes deleted ones that have clones: purge the clones of a deleted "
+                        "snapshot, or move the volume off its servers",
+                        record.name());
     case pb::SNAPSHOT_BAD_BLOCKS:
       return make_error(StatusCode::kAborted,
                         "volume {} has bad blocks that are being repaired: repeat the request with "

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/admin_server.h"
+#include "controller/clone_finisher.h"
 #include "controller/config_manager.h"
 #include "controller/segment_snapshot_reconciler.h"
 
@@ -34,6 +35,7 @@ class SnapshotReconciler {
   std::function<std::string()> draw_secret_;
   RevertRetrier reverts_;
   SegmentSnapshotReconciler segmented_volumes_{runtime_, zone_, configs_, reverts_};
+  CloneFinisher clones_{runtime_, zone_, configs_};
   absl::btree_set<VolumeId> scheduled_ids_;
   CallbackScope scope_;
 };

@@ -386,6 +386,9 @@ Result<Callback> SpacePlanner::apply_plan(const Plan& plan, pb::VolumeRecord& vo
       volume.set_primary_node_id(primary_id);
       volume.set_mirror_node_id(mirror_id);
       if (growth.origin) *volume.mutable_origin() = *growth.origin;
+      // An earlier controller would report a success without recording it.
+      if (growth.origin && zone_.feature_level >= FeatureLevel::kLevel3)
+        volume.set_clone_state(pb::VolumeRecord::CLONE_UNFINISHED);
     } else if (is_new) {
       pb::PlannedSegment& segment = *volume.add_planned_segments();
       segment.set_index(growth.id - volume.volume_id());

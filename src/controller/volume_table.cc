@@ -192,6 +192,8 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
     tombstone_ids_.insert(id);
     return;
   }
+  if (record.clone_state() == pb::VolumeRecord::CLONE_UNFINISHED && get_segment_index(record) == 0)
+    unfinished_clone_ids_.insert(id);
   const std::pair deletion(record.attributes().deleted_unix_microseconds(),
                            VolumeId(record.volume_id()));
   for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
@@ -272,6 +274,7 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.erase(VolumeId(record.volume_id()));
   }
   operation_ids_.erase(VolumeId(record.volume_id()));
+  unfinished_clone_ids_.erase(VolumeId(record.volume_id()));
   snapshotted_ids_.erase(VolumeId(record.volume_id()));
   TenantUsage& tenant = tenants_[record.tenant()];
   tenant.names_and_ids.erase({record.name(), VolumeId(record.volume_id())});

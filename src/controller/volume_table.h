@@ -129,6 +129,9 @@ class VolumeTable {
   [[nodiscard]] const absl::btree_set<VolumeId>& get_snapshotted_ids() const {
     return snapshotted_ids_;
   }
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_unfinished_clone_ids() const {
+    return unfinished_clone_ids_;
+  }
   // The volumes that have a pending operation.
   [[nodiscard]] const absl::btree_set<VolumeId>& get_operation_ids() const {
     return operation_ids_;
@@ -160,6 +163,7 @@ class VolumeTable {
   DeletionOrder soft_deleted_volumes_;
   absl::btree_set<VolumeId> unconfirmed_ids_;
   absl::btree_set<VolumeId> operation_ids_;
+  absl::btree_set<VolumeId> unfinished_clone_ids_;
   absl::btree_set<VolumeId> snapshotted_ids_;
   absl::btree_map<VolumeId, Segments> segments_;
   std::size_t later_segment_count_ = 0;  // The live records that are not a volume's.

@@ -552,6 +552,7 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
       ++unconfirmed_count_;
     } else {
       record.set_were_replicas_created(true);
+      record.clear_clone_state();  // The create may have succeeded after the backup.
       record.set_version(counter_floor_);
       record.set_epoch(counter_floor_);
       // Every segment then takes the volume's fields again.

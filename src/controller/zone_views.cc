@@ -345,7 +345,9 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     entry.set_incarnation(node.record.start_incarnation());
     entry.set_primary_count(usage.primary_count);
     entry.set_mirror_count(usage.volume_ids.size() - usage.primary_count);
-    entry.set_provisioned_bytes(usage.size_bytes);
+    const auto space = zone.snapshot_usages.get_node_spaces().get_node_space(id);
+    entry.set_provisioned_bytes(usage.size_bytes +
+                                (node.is_up() ? space.unrecorded_bytes.value_or(0) : 0));
     entry.set_retention_reason(
         explain_retention(zone, node, status.unavailable_count(), snapshots));
   }

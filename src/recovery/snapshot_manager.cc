@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/injected_bug.h"
 #include "common/volume_id.h"
 
 namespace bulkhead {
@@ -101,6 +102,15 @@ void SnapshotManager::stage_origin(const pb::OriginRequest& request) {
         !context_.store.create_replica(id, request.size_bytes(), record.SerializeAsString()).ok()) {
       return;
     }
+    // Only a replica with a snapshot is unreserved without being evictable.
+    pb::HeldSnapshot snapshot;
+    snapshot.set_snapshot_id(1);
+    snapshot.set_cut_id(request.cut_id());
+    snapshot.set_is_partial(!is_bug_injected("clone_partial_origin"));
+    if (request.is_unreserved() &&
+        context_.index.add_snapshot(id, snapshot, Sequence(), request.size_bytes()).ok()) {
+      context_.store.set_replica_reserved(id, false).IgnoreError();
+    }
   }
   Goal& goal = goals_.try_emplace(id, context_.runtime).first->second;
   goal.origin = request;
@@ -121,7 +131,6 @@ void SnapshotManager::restart_origin_expiry(PairId id) {
 
 void SnapshotManager::drop_origin(PairId id) {
   fetches_.erase(id);
-  context_.index.delete_snapshot({id, SnapshotId(1)});
   context_.index.forget_pair(id);
   context_.store.delete_replica(id);
   replicas_.notify_change(id);

@@ -337,7 +337,10 @@ void Session::resume_pinning_writes(Replica& replica) {
     message.set_write_resumed(true);
     connection_.send(message);
   }
-  if (supports_suspension_ && space.is_waiting_for_space(pair_id_)) suspend_pinning_writes();
+  if (space.is_waiting_for_space(pair_id_)) {
+    has_awaited_space_ = true;
+    if (supports_suspension_) suspend_pinning_writes();
+  }
   for (; !resumed_writes.empty(); resumed_writes.pop_back())
     unsequenced_writes_.push_front(std::move(resumed_writes.back()));
 }
@@ -561,6 +564,7 @@ void Session::record_activity(const Request& request, Time now) {
       inherited_wait_since_.value_or(std::max(request.admitted_at, write_acknowledged_at_));
   if (now - started_at >= ActivityReporter::kMinStall) {
     const auto cause = awaited_peer_id_ != 0   ? pb::WriteStall::ONE_COPY
+                       : has_awaited_space_    ? pb::WriteStall::SNAPSHOT_SPACE
                        : inherited_wait_since_ ? pb::WriteStall::NEW_SESSION
                                                : pb::WriteStall::SLOW_MEMBER;
     context_.activity.record_stall(*totals_, {started_at, now, cause, awaited_peer_id_});
@@ -568,6 +572,7 @@ void Session::record_activity(const Request& request, Time now) {
   write_acknowledged_at_ = now;
   inherited_wait_since_.reset();
   awaited_peer_id_ = NodeId();
+  has_awaited_space_ = false;
 }
 
 pb::ServerMessage Session::make_message(std::uint64_t request_id) const {

@@ -181,7 +181,8 @@ class Session {
 
   std::shared_ptr<ActivityReporter::Totals> totals_;
   Time write_acknowledged_at_ = Time::min();
-  // Both last until a write is acknowledged.
+  // These last until a write is acknowledged.
+  bool has_awaited_space_ = false;
   std::optional<Time> inherited_wait_since_;
   NodeId awaited_peer_id_;  // It was out of sync while a request waited.
   RoleProver prover_;

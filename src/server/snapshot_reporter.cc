@@ -79,8 +79,10 @@ void SnapshotReporter::add_usages(pb::Heartbeat& heartbeat) {
     pb::SnapshotUsage current;
     if (reports_.contains(id) && replicas_.find_replica(id) != nullptr) {
       const SnapshotSizes sizes = store_.compute_snapshot_sizes(id);
-      current.set_pinned_bytes(store_.get_pinned_bytes(id));
-      current.set_held_bytes(sizes.held_bytes);
+      current.set_pinned_bytes(sizes.copy_pinned_bytes);
+      // A snapshot that is being fetched still has the chunks of its base.
+      if (std::ranges::none_of(reports_.at(id).snapshots(), &pb::HeldSnapshot::is_partial))
+        current.set_held_bytes(sizes.held_bytes);
       current.set_unshared_bytes(sizes.unshared_bytes);
       current.set_is_waiting_for_space(space_.is_waiting_for_space(id));
     }

@@ -36,6 +36,23 @@ TEST(ProgressTrackerTest, AnsweredReadsDoNotHideWaitingWrite) {
   EXPECT_FALSE(tracker.get_stalled_since());
 }
 
+TEST(ProgressTrackerTest, AnswerToOneOfSeveralWaitingWritesDoesNotRestartTheWait) {
+  ProgressTracker tracker;
+  const auto make_sample = [](std::uint64_t oldest_id, std::uint64_t newest_id) {
+    return ProgressTracker::Sample{true, true, oldest_id, newest_id};
+  };
+  tracker.start_interval(make_sample(1, 3), kStart);
+  EXPECT_TRUE(tracker.finish_interval(make_sample(1, 3)));
+  tracker.start_interval(make_sample(1, 3), kStart + 1s);
+  tracker.record_reply(/*is_write_acknowledged=*/true);
+  EXPECT_TRUE(tracker.finish_interval(make_sample(2, 5)));
+  EXPECT_EQ(tracker.get_stalled_since(), kStart);
+
+  tracker.start_interval(make_sample(2, 5), kStart + 2s);
+  tracker.record_reply(/*is_write_acknowledged=*/true);
+  EXPECT_FALSE(tracker.finish_interval(make_sample(4, 5)));
+}
+
 TEST(TakeoverScheduleTest, OnlyTakeoverThatHasNotHelpedPostponesTheNext) {
   TakeoverSchedule schedule;
   schedule.record_request(kStart);

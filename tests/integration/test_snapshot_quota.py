@@ -1,7 +1,7 @@
 """A tenant is charged for the data that its snapshots hold, and for nothing else."""
 
 from harness import KIB, MIB, connect_nbd, generate_data, poll_command, wait_until, write_range
-from harness.known_issue import check_promise, check_promise_within, mark_known_issue, repeat_for
+from harness.known_issue import repeat_for
 from harness.retrying_api import RetryingApi
 
 VOLUMES = "/v1/zones/a/volumes"
@@ -34,30 +34,29 @@ def get_charged_bytes(tenant):
     return sum(entry["charged_bytes"] for entry in usage["tenants"])
 
 
-@mark_known_issue("The snapshots of a deleted volume are charged until it is purged")
 def test_delete_frees_the_quota_of_snapshots(start_cluster):
     cluster, tenant, handle = create_full_volume(start_cluster)
     detach_volume(cluster, tenant, handle)
     tenant.call("POST", f"{VOLUME}/snapshots", {"name": "one"})
     wait_for_field(tenant, "snapshot_bytes", SIZE)
     tenant.call("DELETE", VOLUME)
-    check_promise_within(lambda: get_charged_bytes(tenant) == 0, "nothing is charged", 3)
-    for _ in repeat_for(20):  # A new controller starts without the servers' figures.
-        check_promise(get_charged_bytes(tenant) == 0, "the charge has returned")
+    wait_until(lambda: get_charged_bytes(tenant) == 0, "nothing is charged", 3)
+    for _ in repeat_for(3):  # A new controller starts without the servers' figures.
+        assert get_charged_bytes(tenant) == 0, "the charge has returned"
+    tenant.call("POST", f"{VOLUME}/undelete")
+    wait_until(lambda: get_charged_bytes(tenant) == 2 * SIZE, "the snapshot is charged again")
 
 
-@mark_known_issue("A snapshot is charged for chunks that were trimmed before it")
 def test_snapshot_of_a_trimmed_volume_is_free(start_cluster):
     _, tenant, handle = create_full_volume(start_cluster)
     assert poll_command(handle, handle.aio_trim(SIZE, 0), 60)
     wait_for_field(tenant, "used_bytes", 0)
     tenant.call("POST", f"{VOLUME}/snapshots", {"name": "one"})
-    for _ in repeat_for(60):
+    for _ in repeat_for(5):
         charge = tenant.call("GET", VOLUME)["snapshot_bytes"]
-        check_promise(not charge, f"snapshot_bytes is {charge}")
+        assert not charge, f"snapshot_bytes is {charge}"
 
 
-@mark_known_issue("A move can double the charge of a volume's snapshots")
 def test_move_does_not_raise_the_snapshot_charge(start_cluster):
     cluster, tenant, handle = create_full_volume(start_cluster)
     tenant.call("POST", f"{VOLUME}/snapshots", {"name": "one"})
@@ -65,19 +64,18 @@ def test_move_does_not_raise_the_snapshot_charge(start_cluster):
         write_range(handle, generate_data(4 * KIB, 1), offset)
     wait_for_field(tenant, "snapshot_bytes", SIZE)
     volume = cluster.get_volume(tenant.call("GET", VOLUME)["id"])
-    cluster.cli.run("volume", "move", volume["id"], "--from", volume["mirror"])
-    for _ in repeat_for(60):
-        charge = tenant.call("GET", VOLUME)["snapshot_bytes"] or 0
-        check_promise(charge <= SIZE, f"snapshot_bytes rose from {SIZE} to {charge}")
+    for server in (volume["mirror"], volume["primary"]):
+        cluster.cli.run("volume", "move", volume["id"], "--from", server)
+        for _ in repeat_for(5):
+            charge = tenant.call("GET", VOLUME)["snapshot_bytes"] or 0
+            assert charge <= SIZE, f"snapshot_bytes rose from {SIZE} to {charge}"
+    wait_for_field(tenant, "snapshot_bytes", SIZE)
 
 
-@mark_known_issue("An idle volume has no used_bytes after an undelete, so a snapshot can pass "
-                  "the quota")
 def test_undelete_restores_used_bytes(start_cluster):
     cluster, tenant, handle = create_full_volume(start_cluster)
     detach_volume(cluster, tenant, handle)
-    for _ in repeat_for(60):  # The primary's last reports of the writes hide the bug.
+    for _ in repeat_for(12):  # The primary's last reports of the writes hide the bug.
         tenant.call("DELETE", VOLUME)
         tenant.call("POST", f"{VOLUME}/undelete")
-        check_promise_within(lambda: tenant.call("GET", VOLUME)["used_bytes"] == SIZE,
-                             f"used_bytes is {SIZE}", 6)
+        assert tenant.call("GET", VOLUME)["used_bytes"] == SIZE

@@ -1,0 +1,13 @@
+# A failed clone left an unusable volume
+
+**Found by** the simulator, whose tenant then deleted such a clone itself. A create fails if neither member still has the snapshot, or if one fails and the other has a bad block in it. The volume stayed, held its name and quota, and could not be used. A caller that had timed out was never told.
+
+**Cause.** The outcome was derived from reports for the waiting call, and never recorded.
+
+**Wrong guess.** Purging every clone that shows one of the two conditions looked sufficient. But a clone whose create succeeded long ago, and that was never attached, shows the same after a server failure, or just after both members have restarted. It may be the last copy of its snapshot.
+
+**Fix.** From feature level 3 the record says that the create is unfinished. `CloneFinisher` commits its outcome, with or without a caller, and success is reported only after that commit. An unfinished clone that fails is purged, unless it has been attached, snapshotted or deleted meanwhile. A rebuild of etcd clears the state, because the backup may precede the success.
+
+**Cost.** One more write to etcd for each clone. Below level 3, and after a rebuild during the create, the volume stays and the error says to delete it.
+
+**Tests.** `CloneFinisherTest`. The simulator's tenant no longer deletes a failed clone.

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "controller/config_manager.h"
+
+namespace bulkhead {
+
+// Commits the outcome of each clone's create, whether or not its caller still waits. A success is
+// reported only after that commit, so a clone that fails before it can be purged.
+class CloneFinisher {
+ public:
+  CloneFinisher(Runtime& runtime, ZoneState& zone, ConfigManager& configs);
+
+  // Call when a member's report has changed. The volume must have a record.
+  void check_volume(VolumeId id);
+  // Of the create. Empty while it is pending.
+  [[nodiscard]] std::optional<Status> find_outcome(const pb::VolumeRecord& volume) const;
+
+ private:
+  void scan_volumes();
+
+  ZoneState& zone_;
+  ConfigManager& configs_;
+  VolumeId last_scanned_id_;
+  Timer timer_;
+};
+
+}  // namespace bulkhead

@@ -1,0 +1,63 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/controller/snapshot_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr char kCloneRequest[] =
+    "idempotency_key: 'c' create_volume {name: 'clone' size_bytes: 4096 "
+    "source_volume {name: 'v'} source_snapshot_name: 's'}";
+
+class CloneFinisherTest : public SnapshotZoneTest {
+ protected:
+  void start_clone(Duration timeout) {
+    source_id_ = create_volume("v");
+    for (const std::uint64_t node_id : {1, 2}) hold_snapshot(node_id, source_id_);
+    world_.run_for(2s);
+    reply_ = start_call(kCloneRequest, timeout);
+    world_.run_for(200ms);
+    id_ = VolumeId(get_volume("clone").config().volume_id());
+  }
+  void make_replicas_unusable() {
+    for (const std::uint64_t node_id : {1, 2})
+      get_node(NodeId(node_id)).set_condition(id_, pb::ReplicaCondition::UNUSABLE);
+    world_.run_for(2s);
+  }
+  StatusCode find_clone() { return get_code("volume {name: 'clone'} get_volume {}"); }
+
+  VolumeId source_id_;
+  VolumeId id_;
+  PendingReply reply_;
+};
+
+TEST_F(CloneFinisherTest, FailedCloneLeavesNoVolume) {
+  start_clone(10s);
+  make_replicas_unusable();
+  EXPECT_THAT(get_message(wait_for_reply(reply_).status()), testing::HasSubstr("was not created"));
+  EXPECT_EQ(find_clone(), StatusCode::kNotFound);
+}
+
+TEST_F(CloneFinisherTest, NewLeaderPurgesAFailedCloneThatNobodyWaitsFor) {
+  start_clone(1s);
+  replace_leader();
+  make_replicas_unusable();
+  EXPECT_EQ(find_clone(), StatusCode::kNotFound);
+}
+
+TEST_F(CloneFinisherTest, CreatedCloneIsKeptWhenItsReplicasBecomeUnusable) {
+  start_clone(10s);
+  for (const std::uint64_t node_id : {1, 2})
+    get_report(node_id, id_).set_origin_cut_id(source_id_ + 1);
+  ASSERT_TRUE(wait_for_reply(reply_).ok());
+  for (const std::uint64_t node_id : {1, 2}) get_report(node_id, id_).clear_origin_cut_id();
+  replace_leader();
+  make_replicas_unusable();
+  EXPECT_EQ(find_clone(), StatusCode::kOk);
+  EXPECT_EQ(get_error_message(kCloneRequest), "");
+}
+
+}  // namespace
+}  // namespace bulkhead
