@@ -59,6 +59,9 @@ groups:
           sum by (zone) (bulkhead_server_kept_copies{reason=~"later_writes|other_history"}) > 0
           or sum by (zone) (min_over_time(bulkhead_server_kept_copies[1h])
             and bulkhead_server_kept_copies offset 1h) > 0
+          or sum by (zone) (bulkhead_server_purged_kept_copies_total
+            unless bulkhead_server_purged_kept_copies_total
+              == bulkhead_server_purged_kept_copies_total offset 1h) > 0
         for: 1m
         labels: {severity: ticket}
         annotations:
@@ -69,7 +72,7 @@ groups:
       - alert: BulkheadRecoveryBlocked
         expr: >-
           max by (zone, reason) (bulkhead_recovery_queued_volumes{
-            reason=~"paused|zero_budget|no_space|space_reserved|no_target|unreachable"}) > 0
+            reason=~"paused|zero_budget|no_space|space_reserved|no_target|kept_copy|unreachable"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

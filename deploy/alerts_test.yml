@@ -105,6 +105,19 @@ tests:
         eval_time: 70m
         exp_samples: [{labels: '{alertname="BulkheadCopyKept",zone="a"}', value: 1}]
 
+  - name: purged copy
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_server_purged_kept_copies_total{zone="a"}', values: 1x75}
+      - {series: 'bulkhead_server_purged_kept_copies_total{zone="b"}', values: 0x75}
+    promql_expr_test:
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="BulkheadCopyKept",zone="a"}', value: 1}]
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: []
+
   - name: recovery
     interval: 1m
     input_series:

@@ -58,6 +58,9 @@ std::string describe_event(const pb::EventPage::Entry& entry) {
       return server + " was declared down.";
     case Event::SERVER_UP:
       return server + " returned.";
+    case Event::COPY_PURGED:
+      return fmt::format("The purge deleted a copy on {} with writes that the members lacked.",
+                         server);
     default:
       return "This version does not know the kind of event.";
   }

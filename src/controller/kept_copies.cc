@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/volume_id.h"
+#include "controller/event_recording.h"
 #include "controller/promotion_rules.h"
 #include "controller/segment_rules.h"
 #include "controller/volume_policy.h"
@@ -32,6 +33,11 @@ Result<const NodeState*> find_holder(const ZoneState& zone, VolumeId id,
                     selector.server_name(), format_volume_id(id), selector.last_sequence());
 }
 
+bool has_kept_writes(const pb::KeptCopy& copy) {
+  return copy.reason() == pb::KeptCopy::LATER_WRITES ||
+         copy.reason() == pb::KeptCopy::OTHER_HISTORY;
+}
+
 }  // namespace
 
 bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is_first) {
@@ -52,6 +58,29 @@ bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is
   if (has_replicas == node.record.has_nonmember_replicas()) return false;
   node.record.set_has_nonmember_replicas(has_replicas);
   return true;
+}
+
+void record_purged_copies(ZoneState& zone, const NodeState& node, const pb::Heartbeat& heartbeat) {
+  for (const VolumeId id : convert_integers<VolumeId>(heartbeat.unkept_volume_ids())) {
+    const auto copy = node.kept_copies.find(id);
+    const pb::VolumeRecord* pair = zone.volumes.find(id);
+    if (copy != node.kept_copies.end() && has_kept_writes(copy->second) && pair != nullptr &&
+        pair->is_deleted()) {
+      record_pair_event(zone, make_pair_event(pb::Event::COPY_PURGED, *pair, node.get_id()));
+    }
+  }
+}
+
+std::set<VolumeId> list_volumes_with_kept_writes(const ZoneState& zone) {
+  std::set<VolumeId> ids;
+  for (const auto& [node_id, node] : zone.nodes.get_nodes()) {
+    if (node.record.is_replaced()) continue;
+    for (const auto& [id, copy] : node.kept_copies) {
+      const pb::VolumeRecord* pair = has_kept_writes(copy) ? zone.volumes.find(id) : nullptr;
+      if (pair != nullptr) ids.insert(get_owner_id(*pair));
+    }
+  }
+  return ids;
 }
 
 void add_kept_copies(const ZoneState& zone, VolumeId id, pb::Volume& volume) {
@@ -108,6 +137,12 @@ Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
                       "the copy on server {} has only snapshots of volume {}: promote another copy",
                       selector.server_name(), record.name());
   }
+  if (holder->kept_copies.at(id).is_set_aside()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the copy of volume {} on server {} was set aside: promote another copy, or "
+                      "save this one with `bulkhead volume export --set-aside`",
+                      record.name(), selector.server_name());
+  }
   if (index == 0) {
     start_history(record, holder->get_id());
     return {};
@@ -122,13 +157,17 @@ Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
 Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::VolumeRecord* record,
                             const pb::CopySelector& selector) {
   BULKHEAD_ASSIGN_OR_RETURN(holder, find_holder(zone, id, selector));
-  if (holder->kept_copies.at(id).reason() == pb::KeptCopy::UNTRUSTED_MEMBER) {
+  const bool is_unavailable =
+      record != nullptr && !record->is_deleted() &&
+      describe_pair(zone, *record, ClientRole::kNone).health() == pb::Volume::UNAVAILABLE;
+  // Beside a usable peer, such a member rejoins or becomes stale. Only a stale one obeys.
+  if (holder->kept_copies.at(id).reason() == pb::KeptCopy::UNTRUSTED_MEMBER &&
+      (is_unavailable || zone.feature_level < FeatureLevel::kLevel3)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "server {} is a member of volume {}: wait until a copy has replaced it",
                       selector.server_name(), format_volume_id(id));
   }
-  if (record != nullptr && !record->is_deleted() &&
-      describe_pair(zone, *record, ClientRole::kNone).health() == pb::Volume::UNAVAILABLE) {
+  if (is_unavailable) {
     return make_error(StatusCode::kFailedPrecondition,
                       "volume {} is unavailable, so this may be its last copy: promote it, or "
                       "delete the volume",

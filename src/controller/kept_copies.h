@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "controller/zone_state.h"
 #include "protocol/admin.pb.h"
 
@@ -10,6 +12,12 @@ namespace bulkhead {
 
 // Applies the heartbeat's changes. Returns whether the node's record has changed.
 bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is_first);
+
+// Call before update_kept_copies(). Records an event for each copy with writes that the members
+// lacked, if a purge has deleted it.
+void record_purged_copies(ZoneState& zone, const NodeState& node, const pb::Heartbeat& heartbeat);
+// The volumes that have such a copy. Only their owner may purge them.
+std::set<VolumeId> list_volumes_with_kept_writes(const ZoneState& zone);
 
 // Adds the copies of the volume's pairs that the nodes have reported in this term, the newest
 // first.

@@ -250,6 +250,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   const bool was_resigning = std::exchange(node.is_resigning, heartbeat.is_resigning());
   resigning_node_count_ += (node.is_resigning ? 1 : 0) - (was_resigning ? 1 : 0);
   const std::vector<VolumeId> changed_ids = update_conditions(node, heartbeat);
+  record_purged_copies(zone_, node, heartbeat);
   if (update_kept_copies(node, heartbeat, is_first)) zone_.nodes.store_record(node.get_id());
   for (const auto& report : heartbeat.activities()) record_activity(zone_, node.get_id(), report);
   zone_.snapshots.apply_heartbeat(node.get_id(), heartbeat, is_first);

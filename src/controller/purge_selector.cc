@@ -1,5 +1,6 @@
 #include "controller/purge_selector.h"
 
+#include "controller/kept_copies.h"
 #include "controller/segment_rules.h"
 #include "controller/space_ledger.h"
 #include "protocol/recovery_reserve.h"
@@ -61,6 +62,7 @@ void PurgeSelector::set_free_bytes(Disk& disk, std::uint64_t byte_count) {
 void PurgeSelector::set_volume(const pb::VolumeRecord& volume) {
   tenant_ = volume.tenant();
   spread_servers_.clear();
+  deleted_spread_volumes_.clear();
   const std::string& group = volume.placement_rules().spread_group();
   if (group.empty()) return;
   const auto [first, last] = get_spread_groups(tenant_).equal_range(group);
@@ -69,7 +71,13 @@ void PurgeSelector::set_volume(const pb::VolumeRecord& volume) {
     if (other->volume_id() == volume.volume_id()) continue;
     for (const pb::VolumeRecord* pair : list_pairs(zone_->volumes, *other)) {
       for (const std::uint64_t id : {pair->primary_node_id(), pair->mirror_node_id()}) {
-        if (const Disk* disk = find_disk(NodeId(id))) spread_servers_.insert(disk->server_name);
+        const Disk* disk = find_disk(NodeId(id));
+        if (disk == nullptr || selected_ids_.contains(VolumeId(other->volume_id()))) continue;
+        if (can_purge(*other) && !is_soft_deleted(volume)) {
+          deleted_spread_volumes_.emplace(disk->server_name, other);
+        } else {
+          spread_servers_.insert(disk->server_name);
+        }
       }
     }
   }
@@ -146,7 +154,7 @@ void PurgeSelector::add_deleted_copy(VolumeId volume_id, std::uint64_t size_byte
       return set_free_bytes(disk, disk.free_bytes - size_bytes);
     has_target = true;
   }
-  if (has_target && is_purgeable(*zone_->volumes.find(volume_id)))
+  if (has_target && can_purge(*zone_->volumes.find(volume_id)))
     add_to_selection(*zone_->volumes.find(volume_id));
 }
 
@@ -187,15 +195,25 @@ bool PurgeSelector::grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t adde
 const PurgeSelector::Disk* PurgeSelector::add_replica(std::uint64_t size_bytes,
                                                       std::set<std::string_view>& used_racks,
                                                       absl::FunctionRef<bool(NodeId)> is_allowed) {
+  const auto get_rank = [&](const Disk& disk) {
+    return std::pair(!deleted_spread_volumes_.contains(disk.server_name), disk.free_bytes);
+  };
   Disk* best = nullptr;
   for (Disk& disk : disks_) {
     if (disk.free_bytes + disk.purgeable_bytes >= size_bytes &&
-        (best == nullptr || disk.free_bytes > best->free_bytes) && is_target(disk, used_racks) &&
+        (best == nullptr || get_rank(disk) > get_rank(*best)) && is_target(disk, used_racks) &&
         std::ranges::any_of(disk.node_ids, is_allowed)) {
       best = &disk;
     }
   }
-  if (best == nullptr || !grow_replica(*best, size_bytes)) return nullptr;
+  if (best == nullptr) return nullptr;
+  while (const auto entry = deleted_spread_volumes_.extract(best->server_name)) {
+    const pb::VolumeRecord& volume = *entry.mapped();
+    if (!selected_ids_.contains(VolumeId(volume.volume_id()))) add_to_selection(volume);
+    std::erase_if(deleted_spread_volumes_,
+                  [&](const auto& other) { return other.second == &volume; });
+  }
+  if (!grow_replica(*best, size_bytes)) return nullptr;
   used_racks.insert(best->rack);
   return best;
 }
@@ -266,9 +284,15 @@ void PurgeSelector::select_until(const VolumeTable::DeletionOrder& pairs,
   }
 }
 
+bool PurgeSelector::can_purge(const pb::VolumeRecord& volume) {
+  if (!is_purgeable(volume)) return false;
+  if (!kept_ids_) kept_ids_ = list_volumes_with_kept_writes(*zone_);
+  return !kept_ids_->contains(VolumeId(volume.volume_id()));
+}
+
 void PurgeSelector::select_volume(VolumeId id, absl::FunctionRef<bool(const Disk&)> is_lacking) {
   const pb::VolumeRecord* volume = zone_->volumes.find(id);
-  if (volume == nullptr || !is_purgeable(*volume) || selected_ids_.contains(id)) return;
+  if (volume == nullptr || !can_purge(*volume) || selected_ids_.contains(id)) return;
   const auto is_useful = [&](const Release& release) {
     return is_lacking(*release.first) && release.second + release.first->shared_bytes > 0;
   };

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -100,6 +101,7 @@ class PurgeSelector {
   void select_until(const VolumeTable::DeletionOrder& pairs,
                     absl::FunctionRef<bool(const Disk&)> is_lacking,
                     absl::FunctionRef<bool()> is_done);
+  bool can_purge(const pb::VolumeRecord& volume);
   void select_volume(VolumeId id, absl::FunctionRef<bool(const Disk&)> is_lacking);
   std::vector<Release> list_releases(const pb::VolumeRecord& volume);
   void add_to_selection(const pb::VolumeRecord& volume);
@@ -107,6 +109,8 @@ class PurgeSelector {
   const ZoneState* zone_;
   std::string tenant_;
   std::set<std::string_view> spread_servers_;  // They hold another volume of its spread group.
+  // By server, the volumes of that group that a purge could remove. They are in no spread_servers_.
+  SpreadGroups deleted_spread_volumes_;
   // By tenant. Copies of the selector share it.
   std::shared_ptr<std::map<std::string, SpreadGroups>> spread_groups_ =
       std::make_shared<std::map<std::string, SpreadGroups>>();
@@ -115,6 +119,7 @@ class PurgeSelector {
   // Of the disks that take replicas.
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t free_bytes_ = 0;
+  std::optional<std::set<VolumeId>> kept_ids_;  // list_volumes_with_kept_writes(), once needed.
   std::set<VolumeId> selected_ids_;
   std::vector<NodeId> member_ids_;
 };

@@ -4,6 +4,7 @@
 
 #include "common/volume_id.h"
 #include "controller/completion_counter.h"
+#include "controller/kept_copies.h"
 #include "controller/segment_rules.h"
 #include "controller/space_ledger.h"
 #include "protocol/recovery_reserve.h"
@@ -79,7 +80,9 @@ PurgeSelector VolumePurger::make_selector(bool counts_reservations) const {
 void VolumePurger::purge_volumes(const std::set<VolumeId>& ids, const char* reason,
                                  Callback on_done) {
   CompletionCounter purges(std::move(on_done));
+  const std::set<VolumeId> kept_ids = list_volumes_with_kept_writes(zone_);
   for (const VolumeId id : ids) {
+    if (kept_ids.contains(id)) continue;
     configs_.run_when_idle(id, [this, id, reason, count_down = purges.add_callback()]() mutable {
       const pb::VolumeRecord* current = zone_.volumes.find(id);
       if (current == nullptr || !is_purgeable(*current)) return count_down();
@@ -191,12 +194,15 @@ void VolumePurger::schedule_scan(Duration delay) {
 void VolumePurger::purge_expired_volumes() {
   if (runtime_.get_time() - started_at_ < kFirstExpiryDelay) return;
   const WallTime now = std::min(runtime_.get_wall_time(), get_unstepped_time());
+  const std::set<VolumeId> kept_ids = list_volumes_with_kept_writes(zone_);
   std::set<VolumeId> ids;
   for (const auto& [time, id] : zone_.volumes.get_soft_deleted_volumes()) {
     if (WallTime(std::chrono::microseconds(time)) + kUndeletePeriod > now ||
         ids.size() == kMaxExpiriesPerScan)
       break;
-    if (is_purgeable(*zone_.volumes.find(id)) && !configs_.is_changing(id)) ids.insert(id);
+    if (is_purgeable(*zone_.volumes.find(id)) && !configs_.is_changing(id) &&
+        !kept_ids.contains(id))
+      ids.insert(id);
   }
   purge_volumes(ids, "it has expired", [] {});
 }
