@@ -1168,7 +1168,7 @@ components:
             properties:
               time: {type: string, format: date-time}
               zone: {type: string}
-              kind: {type: string, examples: [failover, copy, stall, wait, server_down, server_up]}
+              kind: {type: string, examples: [failover, copy, stall, wait, server_down, server_up, copy_purged]}
               cause: {type: [string, "null"], examples: [member_down, out_of_sync, planned, slow_member]}
               volume_id: *optional_text
               volume_name: *optional_text
@@ -1405,6 +1405,7 @@ components:
           segment: {type: integer, description: An index into the volume's `segments`}
           reason: {enum: [unconfirmed, later_writes, other_history, missing_blocks, untrusted_member, snapshots_only]}
           member_epoch: {type: integer, description: The last epoch in which the server was a member}
+          is_set_aside: {type: boolean, description: "It can be exported or discarded, but not promoted"}
           last_sequence: {type: integer, description: The sequence number of the copy's last write}
           size_bytes: *count
     Explanation:
@@ -1449,7 +1450,11 @@ components:
         is_resigning: {type: boolean, description: "It is stopping, or its disk is slow or hung"}
         shard_count: *count
         up_shard_count: *count
-        incarnation: {type: integer, description: Changes when the server restarts}
+        incarnation: {type: integer, description: Changes when the server or one of its disks starts}
+        shard_run_ids:
+          description: One for each shard that is up. A restart of the server replaces all of them.
+          type: array
+          items: {type: string}
         version: {type: [string, "null"], description: Null for a server of feature level 1}
         feature_level: {type: integer, description: The highest that the server's program supports}
         capacity_bytes: *count

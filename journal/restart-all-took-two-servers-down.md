@@ -12,6 +12,9 @@ number that grows with every registration.
 counts as up only after that process's first heartbeat. The fix is in the controller because a zone's controllers are upgraded before its
 servers, and the API after them. An id drawn by the server would be missing in exactly that upgrade.
 
-**Cost.** One field in the node's record. A disk that a running server starts again still counts as a restart of that server.
+That left one case. The API adds up the shards' numbers, so a disk that started in a running server also changed the sum. The API now
+lists an id for the run of each shard, and the command waits until none of the earlier ids is left.
 
-**Test.** `NodeAdmissionTest.ListedIncarnationChangesOnlyWithARestart`.
+**Cost.** One field in the node's record, and one in the API. Against an API of an earlier release, the command still has only the sum.
+
+**Tests.** `NodeAdmissionTest.ListedIncarnationChangesOnlyWithARestart` and `test_rolling_restart_does_not_take_the_start_of_a_disk_for_a_restart`.

@@ -23,6 +23,7 @@ struct ServerTotals {
   std::uint64_t shard_count = 0;
   std::uint64_t up_shard_count = 0;
   std::uint64_t incarnation = 0;
+  std::vector<std::string> shard_run_ids;
   std::uint64_t capacity_bytes = 0;
   std::uint64_t provisioned_bytes = 0;
   std::uint64_t bandwidth_bytes_per_second = 0;
@@ -44,6 +45,10 @@ std::map<std::string_view, ServerTotals> group_nodes_by_server(const pb::ZoneSta
     ++server.shard_count;
     server.up_shard_count += node.is_up() ? 1 : 0;
     server.incarnation += node.incarnation();
+    if (node.is_up()) {
+      server.shard_run_ids.push_back(
+          fmt::format("{:016x}-{}", description.member().node_id(), node.incarnation()));
+    }
     server.capacity_bytes += description.capacity_bytes();
     server.provisioned_bytes += node.provisioned_bytes();
     server.bandwidth_bytes_per_second += description.bandwidth_bytes_per_second();
@@ -122,7 +127,8 @@ std::string suggest_command(const std::string& zone, const pb::RecoveryEntry& en
   if (reason == "paused") return "bulkhead recovery resume --zone " + zone;
   if (reason == "zero_budget")
     return fmt::format("bulkhead recovery set-budget --zone {} 20%", zone);
-  if (reason == "no_space" || reason == "space_reserved" || reason == "no_target") {
+  if (reason == "no_space" || reason == "space_reserved" || reason == "no_target" ||
+      reason == "kept_copy") {
     return "bulkhead server list --zone " + zone;
   }
   if (reason == "hold_down" || reason == "migration_limit" || reason == "budget") {
@@ -232,6 +238,7 @@ JsonView render_kept_copies(const pb::Volume& volume) {
             {"is_up", status.is_up()},
             {"reason", absl::AsciiStrToLower(pb::KeptCopy::Reason_Name(copy.reason()))},
             {"member_epoch", copy.member_epoch()},
+            {"is_set_aside", copy.is_set_aside()},
             {"last_sequence", copy.last_sequence()},
             {"size_bytes", copy.size_bytes()}};
   });
@@ -370,6 +377,8 @@ JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& statu
             {"shard_count", server.shard_count},
             {"up_shard_count", server.up_shard_count},
             {"incarnation", server.incarnation},
+            {"shard_run_ids", render_array(server.shard_run_ids,
+                                           [](const std::string& id) { return JsonView(id); })},
             {"version", render_optional_text(server.first_node->program_version())},
             {"feature_level",
              to_number(to_feature_level(server.first_node->supported_feature_level()))},

@@ -131,6 +131,39 @@ def test_rolling_restart_includes_a_server_with_a_missing_disk(start_cluster):
         "restarted"] == [SERVER, "a-server-2"]
 
 
+def test_rolling_restart_does_not_take_the_start_of_a_disk_for_a_restart(start_cluster, tmp_path):
+    cluster = start_cluster(servers_per_zone=2, disks=2, server_capacity="64MiB")
+    disk_path = cluster.get_process(SERVER).data_directory / "disk"
+    cluster.stop_processes(SERVER)
+    shutil.move(disk_path, tmp_path / "disk")
+    cluster.start_processes(SERVER)
+    wait_for_shards(cluster, SERVER, 1, 2)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        # The command returns before its server stops, as `reboot` does.
+        restart = executor.submit(cluster.cli.run, "server", "restart-all", "--zone", "a",
+                                  "--command", f"touch {tmp_path}/$SERVER")
+        wait_until((tmp_path / SERVER).exists, "the first command has run", 60)
+        shutil.move(tmp_path / "disk", disk_path)
+        wait_for_shards(cluster, SERVER, 2, 2)
+        concurrent.futures.wait([restart], timeout=3)
+        is_early = (tmp_path / "a-server-2").exists()
+        for name in (SERVER, "a-server-2"):
+            wait_until((tmp_path / name).exists, f"the command for {name} has run", 60)
+            cluster.stop_processes(name)
+            cluster.start_processes(name)
+        restart.result(timeout=60)
+    assert not is_early, f"the command for a-server-2 ran before {SERVER} had restarted"
+
+
+def test_rolling_restart_fails_if_it_skips_every_server(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    for name in (SERVER, "a-server-2"):
+        cluster.stop_processes(name)
+        wait_for_shards(cluster, name, 0, 1)
+    assert "no server was restarted" in cluster.cli.run_failing(
+        "server", "restart-all", "--zone", "a", "--command", "true")
+
+
 def test_rolling_restart_includes_a_server_that_was_down_before_its_turn(start_cluster):
     cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
     cluster.stop_processes("a-server-2")
