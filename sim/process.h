@@ -22,7 +22,10 @@ class Process final : public Runtime, public Network {
   // SIGSTOP and SIGCONT. The clock keeps running.
   void pause() { group_.is_suspended = true; }
   // Like pause(), for a virtual machine: the monotonic clock stands still until resume().
-  void freeze() { world_.freeze_group(group_); }
+  void freeze() {
+    world_.freeze_group(group_);
+    frozen_time_ = get_time();
+  }
   void resume() { world_.resume_group(group_); }
   // From -1, the slowest clock that kMaxClockDrift allows, to 1, the fastest. Timers keep the
   // rate that they started with, so call this first.
@@ -34,6 +37,8 @@ class Process final : public Runtime, public Network {
   [[nodiscard]] HostId get_host() const { return host_; }
   [[nodiscard]] bool is_crashed() const { return is_crashed_; }
   [[nodiscard]] bool is_paused() const { return group_.is_suspended; }
+  // What its clock showed throughout the last freeze().
+  [[nodiscard]] Time get_frozen_time() const { return frozen_time_; }
 
   // Attributes the rest of the current event to this process.
   void enter() { world_.set_running_group(&group_); }
@@ -60,6 +65,7 @@ class Process final : public Runtime, public Network {
   Random random_;
   Scheduler::Group group_;
   Time clock_origin_;
+  Time frozen_time_ = Time::min();
   double clock_error_ = 0;
   Duration wall_clock_offset_{};
   bool is_crashed_ = false;

@@ -20,6 +20,11 @@
 #define HAS_OLD_DISK 0
 #endif
 
+/* 1: a copy may begin on a kept copy, or on its source's stale peer. */
+#ifndef HAS_LAST_RESORT
+#define HAS_LAST_RESORT 0
+#endif
+
 /* 1: nodes stay away, and their stops are recorded. 0: an operator may remove any of them. */
 #ifndef HAS_STOPS
 #define HAS_STOPS 0
@@ -32,6 +37,7 @@
 #define SERVE_WITHOUT_WITNESS 5
 #define RECORD_STOP_WITHOUT_PROOF 6
 #define IGNORE_REGISTRATION 7
+#define OVERWRITE_LAST_RESORT 8
 #ifndef BUG
 #define BUG 0
 #endif
@@ -66,6 +72,7 @@ typedef Replica {
   unsigned was_refuted : 1 /* For the properties: a client has shown it a later sequence. */
 };
 Replica replicas[NODE_COUNT];
+byte set_aside_writes; /* Of all copies that were set aside. */
 
 /* The node has stopped, and has not registered since. */
 bit is_stopped[NODE_COUNT];
@@ -263,13 +270,39 @@ proctype Node(byte n) {
   od
 }
 
-/* A copy from n, which may overwrite a former member whose writes n has. */
+/* decide_reuse for a stale member, as if a cutover from n had removed it. */
+#define is_stale_peer_covered(n) \
+  ((self.integrity == PROVEN -> peer.committed_sequence : last_sequence_of(peer_of(n))) <= last_sequence_of(n))
+#define can_overwrite(n, target) \
+  (is_member(target) -> is_stale_peer_covered(n) : (!replicas[target].exists || is_covered_by(target, n)))
+#define is_target(n, target) \
+  (is_member(target) -> HAS_LAST_RESORT && target != n && replicas[target].integrity == STALE \
+                      : HAS_LAST_RESORT || can_overwrite(n, target))
+
+inline set_aside(n, target) {
+  if
+  :: !can_overwrite(n, target) && BUG != OVERWRITE_LAST_RESORT ->
+    set_aside_writes = set_aside_writes | replicas[target].writes
+  :: else
+  fi
+}
+
+/* A copy from n. It overwrites only writes that n has, or that are set aside. */
 proctype Cutover(byte n; byte target) {
   do
+  /* The rebuild of a stale member begins, and may never finish. */
   :: d_step {
-      cutover_count < MAX_CUTOVER_COUNT && is_trusted(n) && !is_member(target) &&
-      !is_stopped[n] && !is_stopped[target] &&
-      (!replicas[target].exists || is_covered_by(target, n)) ->
+      is_trusted(n) && is_member(target) && is_target(n, target) && !is_stopped[n] && !is_stopped[target] ->
+      set_aside(n, target);
+      delete_replica(target);
+      replicas[target].exists = true;
+      replicas[target].cutover_count = cutover_count;
+      replicas[target].integrity = STALE
+    }
+  :: d_step {
+      cutover_count < MAX_CUTOVER_COUNT && is_trusted(n) && is_target(n, target) &&
+      !is_stopped[n] && !is_stopped[target] ->
+      set_aside(n, target);
       paired_primary = NOBODY;
       cutover_count++;
       latest.source = n;
@@ -300,7 +333,7 @@ hidden byte other;
 proctype Monitor() {
   do
   :: d_step {
-      stored_writes = 0;
+      stored_writes = set_aside_writes;
       for (other : 0 .. NODE_COUNT - 1) {
         stored_writes = stored_writes | replicas[other].writes;
         if

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "protocol/timing.h"
 #include "sim/system/zone.h"
 
 namespace bulkhead::sim {
@@ -17,7 +18,8 @@ class BudgetChecker {
         budget_bytes_(zone.get_options().budget_bytes_per_second) {
     zone.add_frame_observer([this](const SentFrame& frame) {
       if (is_recovery_frame(frame)) {
-        add_bytes(frame.frame.message.size() + frame.frame.payload.size());
+        if (!is_from_expired_grant(frame))
+          add_bytes(frame.frame.message.size() + frame.frame.payload.size());
       } else if (frame.sender.role == Role::kServer && (frame.receiver.role == Role::kPlacement ||
                                                         frame.receiver.role == Role::kController)) {
         check_grants();
@@ -30,6 +32,19 @@ class BudgetChecker {
     Duration time;
     std::uint64_t byte_count;
   };
+
+  // The one exception in docs/guarantees.md: a server whose clock has stood still may use the rest
+  // of a grant.
+  static bool may_hold_expired_grant(ServerHost& server) {
+    Process* process = server.get_process();
+    return process != nullptr && process->get_time() <= process->get_frozen_time() + kGrantTerm;
+  }
+
+  bool is_from_expired_grant(const SentFrame& frame) {
+    return std::ranges::any_of(zone_.get_servers(), [&](const auto& server) {
+      return server->get_name() == frame.sender.name && may_hold_expired_grant(*server);
+    });
+  }
 
   void add_bytes(std::uint64_t byte_count) {
     const Duration now = world_.get_time();
@@ -47,7 +62,9 @@ class BudgetChecker {
   void check_grants() {
     pb::NodeReport report;
     for (const auto& server : zone_.get_servers()) {
-      if (const Node* node = server->get_node()) node->get_copies().fill_report(report);
+      const Node* node = server->get_node();
+      if (node != nullptr && !may_hold_expired_grant(*server))
+        node->get_copies().fill_report(report);
     }
     std::uint64_t rate = 0;
     for (const pb::CopyReport& copy : report.copies()) rate += copy.bytes_per_second();

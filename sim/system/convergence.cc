@@ -79,7 +79,8 @@ Result<std::uint64_t> read_reserved_bytes(ServerHost& server,
   return compute_reachable_bytes((*state)->catalog, reserved_ids);
 }
 
-std::optional<Violation> check_space(const Zone& zone, ServerHost& server) {
+std::optional<Violation> check_space(const Zone& zone, const DurabilityChecker& durability,
+                                     ServerHost& server) {
   Node* node = server.get_node();
   if (node == nullptr) return std::nullopt;
   const Store& store = *server.get_store();
@@ -88,7 +89,20 @@ std::optional<Violation> check_space(const Zone& zone, ServerHost& server) {
   std::uint64_t origin_bytes = store.get_pinned_bytes();
   bool has_clone = false;
   std::set<PairId> reserved_ids;
+  for (const auto& [id, copy] : node->get_replicas().get_set_aside_copies().get_copies()) {
+    const bool is_needed = !zone.get_volumes().at(get_volume_id(id)).back().is_deleted() &&
+                           (durability.may_keep_copy(server, copy.record, true) ||
+                            durability.may_keep_copy(server, copy.record, false));
+    if (!is_needed && !zone.was_deleted_before_restore(get_volume_id(id))) {
+      return Violation{"leaked_space",
+                       fmt::format("{} has set aside volume {}", server.get_name(), id)};
+    }
+    has_clone = true;
+    reserved_ids.insert(copy.store_id);
+    expected_bytes += round_up(store.find_replica(copy.store_id)->size, kChunkSize);
+  }
   for (const PairId id : store.list_replicas()) {
+    if (reserved_ids.contains(id)) continue;
     const Replica* replica = node->get_replicas().find_replica(id);
     if (!zone.get_volumes().contains(get_volume_id(id))) {
       return Violation{"leaked_space",
@@ -98,7 +112,12 @@ std::optional<Violation> check_space(const Zone& zone, ServerHost& server) {
     has_clone |= node->get_replicas().get_snapshots().get_origin_cut_id(id) != 0;
     const pb::VolumeRecord& record = zone.get_volumes().at(get_volume_id(id)).back();
     const bool is_cached = replica != nullptr && replica->is_cached();
-    const bool is_needed = is_cached || record.primary_node_id() == store.get_node_id() ||
+    const Disposal disposal = replica != nullptr ? replica->decide_release() : Disposal::kDelete;
+    const bool is_kept = disposal >= Disposal::kKeepLaterWrites &&
+                         durability.may_keep_copy(server, replica->get_record(),
+                                                  disposal == Disposal::kKeepLaterWrites);
+    const bool is_needed = is_cached || is_kept ||
+                           record.primary_node_id() == store.get_node_id() ||
                            record.mirror_node_id() == store.get_node_id() ||
                            (replica != nullptr && replica->get_record().is_standby());
     // A rebuild writes no tombstone, so it leaves a former member's replica of a deleted volume.
@@ -130,7 +149,8 @@ std::optional<Violation> check_space(const Zone& zone, ServerHost& server) {
 
 }  // namespace
 
-std::optional<Violation> find_unconverged_state(const Zone& zone) {
+std::optional<Violation> find_unconverged_state(const Zone& zone,
+                                                const DurabilityChecker& durability) {
   for (const auto& [id, history] : zone.get_volumes()) {
     const pb::VolumeRecord& record = history.back();
     if (record.is_deleted()) continue;
@@ -140,7 +160,7 @@ std::optional<Violation> find_unconverged_state(const Zone& zone) {
     }
   }
   for (const auto& server : zone.get_servers()) {
-    if (auto violation = check_space(zone, *server)) return violation;
+    if (auto violation = check_space(zone, durability, *server)) return violation;
   }
   return std::nullopt;
 }

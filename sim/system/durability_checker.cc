@@ -35,6 +35,16 @@ std::optional<Violation> check_readable_blocks(const VolumeModel& model, ByteRan
   return std::nullopt;
 }
 
+// Whether the last cutover in the replica's history lost against a failover. An old disk that holds
+// its complete copy cannot tell it from a later cutover that named the same server.
+bool has_uncommitted_cutover(const pb::ReplicaRecord& replica, const Zone::RecordHistory& history) {
+  const Epoch epoch(replica.cutover_epoch());
+  return std::ranges::adjacent_find(history, [&](const auto& previous, const auto& record) {
+           return previous.epoch() == epoch && record.epoch() == epoch + 1 &&
+                  !is_cutover(previous, record);
+         }) != history.end();
+}
+
 }  // namespace
 
 DurabilityChecker::DurabilityChecker(World& world, Verdict& verdict, Zone& zone)
@@ -66,6 +76,17 @@ std::set<VolumeId> DurabilityChecker::list_served_volumes(const ServerHost& serv
 void DurabilityChecker::record_rollback(const ServerHost& server) {
   rolled_back_servers_.insert(server.get_name());
   for (const VolumeId id : list_served_volumes(server)) forkable_ids_.insert(id);
+}
+
+bool DurabilityChecker::may_keep_copy(const ServerHost& server, const pb::ReplicaRecord& record,
+                                      bool has_later_writes) const {
+  const VolumeId id(record.config().volume_id());
+  if (forkable_ids_.contains(id)) return true;
+  if (has_later_writes) return unproven_removals_.contains({id, server.get_name()});
+  const Zone::RecordHistory& history = zone_.get_volumes().at(id);
+  return count_cutovers(history) > PairHistory::kMaxCutoverCount ||
+         (rolled_back_servers_.contains(server.get_name()) &&
+          has_uncommitted_cutover(record, history));
 }
 
 void DurabilityChecker::audit_last_copies() {
@@ -175,6 +196,7 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
     return;
   }
   const pb::VolumeRecord& previous = history[history.size() - 2];
+  if (record.history_id() != previous.history_id()) forkable_ids_.emplace(record.volume_id());
   const std::uint64_t restore_count = zone_.get_etcd().get_erase_count();
   if (std::exchange(restore_counts_[VolumeId(record.volume_id())], restore_count) !=
       restore_count) {

@@ -36,20 +36,13 @@ class DurabilityChecker {
   void expect_bad_blocks() { may_have_bad_blocks_ = true; }
   // Call whenever the server's disk goes back.
   void record_rollback(const ServerHost& server);
-  // Whether a member's disk or etcd may have forgotten a cutover or a write of the volume.
-  [[nodiscard]] bool may_have_forked(VolumeId id) const { return forkable_ids_.contains(id); }
-  [[nodiscard]] bool was_rolled_back(const ServerHost& server) const {
-    return rolled_back_servers_.contains(server.get_name());
-  }
   // Every acknowledged write of a live volume must be on some disk, whether or not of a member.
   void audit_last_copies();
 
-  // Whether a cutover that may have lacked proof removed `server` from the volume. Only then may it
-  // have to keep its copy until an operator discards it.
-  [[nodiscard]] bool was_removed_without_proof(VolumeId id, const ServerHost& server) const {
-    return unproven_removals_.contains({id, server.get_name()});
-  }
-  [[nodiscard]] bool has_reinstated_members() const { return !reinstated_members_.empty(); }
+  // Whether the run's restarts, rollbacks and promotions explain why `server` keeps a copy with
+  // this record for an operator. Any other such copy is leaked space.
+  [[nodiscard]] bool may_keep_copy(const ServerHost& server, const pb::ReplicaRecord& record,
+                                   bool has_later_writes) const;
   [[nodiscard]] std::uint64_t get_audit_count() const { return audit_count_; }
 
  private:
@@ -71,9 +64,11 @@ class DurabilityChecker {
   std::map<VolumeId, std::uint64_t> restore_counts_;
   // Removed members that a rebuild has named again, because the victim had lost their replacement.
   std::set<std::pair<VolumeId, std::string>> reinstated_members_;
+  // The servers that a cutover which may have lacked proof has removed.
   std::set<std::pair<VolumeId, std::string>> unproven_removals_;
   // The start of each volume's latest acknowledged write. Its members were paired after that.
   std::map<VolumeId, Duration> paired_times_;
+  // A disk, etcd or a promotion may have dropped a cutover or a write of these.
   std::set<VolumeId> forkable_ids_;
   std::set<std::string> rolled_back_servers_;
   std::uint64_t audit_count_ = 0;

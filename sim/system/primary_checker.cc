@@ -1,6 +1,7 @@
 #include "sim/system/primary_checker.h"
 
 #include "protocol/data.pb.h"
+#include "protocol/timing.h"
 
 namespace bulkhead::sim {
 
@@ -60,8 +61,12 @@ void PrimaryChecker::check_leases(VolumeId id) {
   const auto primaries = list_primaries(id);
   for (const auto& [epoch, server] : primaries) {
     const auto& [latest_epoch, latest_server] = *primaries.rbegin();
-    if (epoch != latest_epoch && server->get_node()->get_lease().covers_volume(
-                                     get_pair_id(id), server->get_process()->get_time())) {
+    const Lease& lease = server->get_node()->get_lease();
+    Process& process = *server->get_process();
+    // No server relies on a lease during which its clock has stood still. See handle_reply().
+    const bool spans_freeze = lease.expires_at <= process.get_frozen_time() + kLeaseTerm;
+    if (epoch != latest_epoch && !spans_freeze &&
+        lease.covers_volume(get_pair_id(id), process.get_time())) {
       verdict_.report("two_primaries", "volume {}: {} has a lease in epoch {}, and {} is in {}", id,
                       server->get_name(), epoch, latest_server->get_name(), latest_epoch);
     }

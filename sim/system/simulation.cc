@@ -193,7 +193,7 @@ class Simulation {
       return durability_.audit_last_copies();
     }
     if (!wait_until_clear([this] { return find_waiting_tenant(); }) ||
-        !wait_until_clear([this] { return find_unconverged_state(zone_); })) {
+        !wait_until_clear([this] { return find_unconverged_state(zone_, durability_); })) {
       return;
     }
     for (const auto& tenant : tenants_) {

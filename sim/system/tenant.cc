@@ -86,8 +86,12 @@ void Tenant::handle_record(const Zone::RecordHistory& history) {
   const bool is_ended = record.attachment_secret().empty() &&
                         record.forced_detach_number() == record.attachment_number() &&
                         !history[history.size() - 2].attachment_secret().empty();
-  if (!is_ended || workload_.zone.get_etcd().read_range({kRebuildKey})->entries.empty() ||
-      !may_lack_fence(workload_, record)) {
+  const bool is_promoted =
+      record.history_id() != history[history.size() - 2].history_id() ||
+      std::ranges::any_of(record.planned_segments(), &pb::PlannedSegment::is_promotion);
+  if (!is_ended ||
+      (!is_promoted && (workload_.zone.get_etcd().read_range({kRebuildKey})->entries.empty() ||
+                        !may_lack_fence(workload_, record)))) {
     return;
   }
   has_rebuild_ended_attachment_ = true;

@@ -23,17 +23,21 @@ class ZoneOperator {
   void lose_victim();
   // Forces the victim's removal. The controller refuses that while the victim runs.
   void remove_victim();
+  // Promotes each restarted member that waits for the victim as its witness.
+  void promote_survivors();
 
   // Call it when the faults have stopped.
   void begin_cleanup();
 
  private:
+  using Survivor = std::pair<const ServerHost*, const Replica*>;
+
+  [[nodiscard]] std::vector<Survivor> list_waiting_survivors() const;
   void set_server_mode(const Host& server, pb::SetServerMode::Mode mode,
                        std::function<void()> on_done);
   void remove_lost_victim();
   void remove_awaited_victim();
   void add_capacity();
-  void discard_kept_copies();
 
   Workload& workload_;
   World& world_;
@@ -42,7 +46,6 @@ class ZoneOperator {
   std::vector<const Host*> drained_servers_;
   bool is_changing_mode_ = false;
   bool is_victim_lost_ = false;
-  bool has_added_capacity_ = false;
 };
 
 }  // namespace bulkhead::sim

@@ -146,9 +146,9 @@ Status export_volume(const Arguments& arguments) {
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into(
       "--segment", make_integer_parser(0, kMaxSegmentCount - 1), segment_index));
   BULKHEAD_ASSIGN_OR_RETURN(
-      summary,
-      export_replica(arguments.get_text("--disk"),
-                     get_pair_id(id.number + segment_index.value_or(0)), image, segment_index));
+      summary, export_replica(arguments.get_text("--disk"),
+                              get_pair_id(id.number + segment_index.value_or(0)), image,
+                              segment_index, arguments.has("--set-aside")));
   if (summary.outdated_reason.empty()) {
     print_note("note: the image is outdated if `bulkhead volume show` no longer names this server");
   } else {
@@ -308,6 +308,7 @@ CommandList list_volume_commands() {
         {"--disk", kRequired, "PATH", "The server's data_path"},
         {"--segment", kOptional, "INDEX",
          "Of a segmented volume, whose images are then concatenated"},
+        {"--set-aside", kFlag, "", "The copy that the server has set aside, not its replica"},
         {"--output", kRequired, "FILE", "The image, which must not exist"}},
        export_volume},
   };

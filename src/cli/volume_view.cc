@@ -121,13 +121,15 @@ std::string format_kept_copies(const json& volume, const json& copies) {
   std::string text;
   for (const json& copy : copies) {
     if (is_segmented(volume)) text += fmt::format("Segment {}: ", format_field(copy, "segment"));
-    text += fmt::format("{}{} keeps a copy as of epoch {} and sequence number {}. It {}.\n",
+    text += fmt::format("{}{} {} a copy as of epoch {} and sequence number {}. It {}.\n",
                         format_field(copy, "server"), copy.at("is_up") ? "" : " (down)",
+                        copy.value("is_set_aside", false) ? "has set aside" : "keeps",
                         format_field(copy, "member_epoch"), format_field(copy, "last_sequence"),
                         describe_kept_copy(copy));
   }
-  const auto newest = std::ranges::find_if(
-      copies, [](const json& copy) { return copy.at("reason") != "snapshots_only"; });
+  const auto newest = std::ranges::find_if(copies, [](const json& copy) {
+    return copy.at("reason") != "snapshots_only" && !copy.value("is_set_aside", false);
+  });
   if (newest == copies.end() || volume.at("health") != "unavailable") return text;
   return text +
          fmt::format(
@@ -153,7 +155,7 @@ std::string describe_kept_copy(const json& copy) {
   if (reason == "later_writes") return "has writes that the members lack";
   if (reason == "other_history") return "belongs to another history than the members";
   if (reason == "missing_blocks") return "may have blocks that a member cannot read";
-  if (reason == "snapshots_only") return "has only snapshots, which a member may lack";
+  if (reason == "snapshots_only") return "has only snapshots or blocks, which a member may lack";
   if (reason == "untrusted_member")
     return "is a member's replica that may lack acknowledged writes";
   return "is kept until both members have shown that they hold its data";

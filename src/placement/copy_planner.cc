@@ -46,6 +46,13 @@ bool may_share_server(const Task& task) {
   return task.priority <= Priority::kWriter || task.is_standby();
 }
 
+// Only select_holder() may choose such a node. A move waits until the blocks are released.
+bool keeps_needed_copy(const Task& task, const Node& node) {
+  const KeptCopy* copy = node.find_kept_copy(task.pair_id);
+  return copy != nullptr && copy->content != pb::KeptCopyReport::RELEASABLE &&
+         (task.is_degraded() || copy->content != pb::KeptCopyReport::BLOCKS);
+}
+
 }  // namespace
 
 std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Priority last_priority,
@@ -256,7 +263,7 @@ bool CopyPlanner::is_assignment_valid(const Task& task, Time now) const {
   if (!source.is_reporting || !target.is_reporting) return false;
   if (assignment.is_cutting_over) return true;
   if (!target.is_in_service() || target.shares_rack(source)) return false;
-  if (!task.is_degraded()) return true;
+  if (!task.is_degraded()) return assignment.target != assignment.replaced;
   if (assignment.purpose == pb::CopyGrant::STANDBY && !may_share_server(task) &&
       build_affinity(task).shares_server(target)) {
     return false;
@@ -267,6 +274,7 @@ bool CopyPlanner::is_assignment_valid(const Task& task, Time now) const {
     return get_purpose(task) == pb::CopyGrant::MOVE && now - task.degraded_at < kCheckInterval;
   }
   if (survivor->peer != assignment.replaced) return false;
+  if (assignment.target == assignment.replaced && !survivor->is_peer_unusable) return false;
   // The first report may have come from the member on the wrong side of the fault.
   return assignment.has_target_answered || !source.is_impaired ||
          zone_.get_node(task.route.source).is_impaired;
@@ -294,7 +302,7 @@ std::optional<WaitReason> CopyPlanner::assign_task(Task& task, Time now) {
   const std::optional<WaitReason> reason = assign_target(task, task.route, now);
   // The other member is in another rack, and so has other targets.
   if ((reason == WaitReason::kNoSpace || reason == WaitReason::kNoTarget ||
-       reason == WaitReason::kSpreadGroup) &&
+       reason == WaitReason::kKeptCopy || reason == WaitReason::kSpreadGroup) &&
       task.survivors.size() > 1 && !zone_.get_node(task.route.replaced).is_impaired &&
       !zone_.get_node(task.route.replaced).resigned_at &&
       !assign_target(task, {task.route.replaced, task.route.source}, now)) {
@@ -316,8 +324,10 @@ std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Route& ro
   pass_cost_ += affinity.get_cost();
   const Node* target = find_prepared_target(task, route, affinity, now);
   if (target == nullptr) {
-    return !task.is_degraded() && task.move->target ? WaitReason::kNoTarget
-                                                    : select_target(task, route, affinity, now);
+    if (!task.is_degraded() && task.move->target) return WaitReason::kNoTarget;
+    const std::optional<WaitReason> reason = select_target(task, route, affinity, now);
+    return reason && is_blocking(*reason) ? select_holder(task, route, affinity, *reason, now)
+                                          : reason;
   }
   const std::uint64_t bytes = task.estimate_missing_bytes(*target);
   tracker_.assign_copy(task, {route.source, target->index, route.replaced, bytes, bytes}, now);
@@ -408,7 +418,8 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
   bool has_shared_node = false;
   const auto get_load = [&](const Node& node) -> std::optional<double> {
     ++pass_cost_;
-    if (!is_target_allowed(task, route, affinity, node)) return std::nullopt;
+    if (!is_target_allowed(task, route, affinity, node) || keeps_needed_copy(task, node))
+      return std::nullopt;
     if (!may_share_server(task) && affinity.shares_server(node)) {
       has_shared_node = true;
       return std::nullopt;
@@ -439,6 +450,48 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
   tracker_.assign_copy(
       task, {route.source, *target, route.replaced, task.stored_bytes, task.stored_bytes}, now);
   return std::nullopt;
+}
+
+// A kept copy or a stale member can no longer be promoted once a copy has begun on its node, so
+// these are the last choice, and only for a re-mirror.
+std::optional<WaitReason> CopyPlanner::select_holder(Task& task, const Route& route,
+                                                     const Affinity& affinity, WaitReason reason,
+                                                     Time now) {
+  const Node& source = zone_.get_node(route.source);
+  std::vector<NodeIndex> holders = zone_.find_kept_copy_holders(task.pair_id);
+  std::erase(holders, route.replaced);
+  std::ranges::stable_sort(holders, {}, [&](NodeIndex index) {
+    return find_by_pair_id(zone_.get_node(index).kept_copies, task.pair_id)->content;
+  });
+  const Survivor* survivor = task.find_survivor(route.source);
+  if (survivor != nullptr && survivor->is_peer_unusable) holders.push_back(route.replaced);
+  bool is_blocked_by_copy = false;
+  for (const NodeIndex index : holders) {
+    const Node& node = zone_.get_node(index);
+    const bool is_member = index == route.replaced;
+    if (!node.is_in_service() || node.rack == source.rack ||
+        (!is_member && !may_share_server(task) && affinity.shares_server(node))) {
+      continue;
+    }
+    if (!task.is_degraded() || (!is_member && node.get_room_for(task.pair_id) < task.size_bytes)) {
+      is_blocked_by_copy |= keeps_needed_copy(task, node);
+    } else if (task.is_excluded(route.source, index, now)) {
+      reason = task.retry_reason;
+    } else {
+      tracker_.assign_copy(
+          task, {route.source, index, route.replaced, task.stored_bytes, task.stored_bytes}, now);
+      return std::nullopt;
+    }
+  }
+  // Another node may yet get the space, by a purge or by moves.
+  const auto is_other_target = [&](const auto& entry) {
+    const Node& node = zone_.get_node(entry.second);
+    return node.index != route.replaced && node.rack != source.rack &&
+           !keeps_needed_copy(task, node);
+  };
+  return is_blocked_by_copy && std::ranges::none_of(zone_.get_free_index(), is_other_target)
+             ? WaitReason::kKeptCopy
+             : reason;
 }
 
 }  // namespace bulkhead::placement

@@ -56,6 +56,9 @@ class CopyPlanner {
   std::optional<WaitReason> assign_target(Task& task, const Route& route, Time now);
   std::optional<WaitReason> select_target(Task& task, const Route& route, const Affinity& affinity,
                                           Time now);
+  // Takes the `reason` why select_target() has failed.
+  std::optional<WaitReason> select_holder(Task& task, const Route& route, const Affinity& affinity,
+                                          WaitReason reason, Time now);
 
   [[nodiscard]] bool is_assignment_valid(const Task& task, Time now) const;
   [[nodiscard]] bool has_better_target(const Task& task, Time now) const;

@@ -12,6 +12,7 @@
 #include "placement/saturating.h"
 #include "placement/space_account.h"
 #include "placement/timing.h"
+#include "protocol/recovery.pb.h"
 
 namespace bulkhead::placement {
 
@@ -47,6 +48,14 @@ struct Candidate {
   bool is_reserved_standby = false;
 };
 
+// A former member. It holds its reservation.
+struct KeptCopy {
+  PairId pair_id;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t stored_bytes = 0;
+  pb::KeptCopyReport::Content content = pb::KeptCopyReport::RELEASABLE;
+};
+
 // `items` is sorted by pair id.
 template <typename Item>
 const Item* find_by_pair_id(const std::vector<Item>& items, PairId pair_id) {
@@ -79,6 +88,7 @@ struct Node {
   std::vector<ReportedReplica> replicas;  // By volume id.
   std::vector<Candidate> candidates;      // By volume id.
   std::vector<Candidate> cached_copies;   // Likewise. They reserve no space.
+  std::vector<KeptCopy> kept_copies;      // By volume id.
   std::optional<Time> inventory_at;
   std::vector<NodeIndex> peers;  // Sorted, like the lists below.
   // Primaries minus mirrors, including those placed since the inventory.
@@ -131,11 +141,23 @@ struct Node {
     const Candidate* candidate = find_candidate(pair_id);
     return candidate != nullptr ? candidate : find_by_pair_id(cached_copies, pair_id);
   }
+  // A report of a candidate is newer than the inventory.
+  [[nodiscard]] const KeptCopy* find_kept_copy(PairId pair_id) const {
+    const KeptCopy* copy = find_by_pair_id(kept_copies, pair_id);
+    return copy != nullptr && find_candidate(pair_id) == nullptr ? copy : nullptr;
+  }
   // The size up to which a replica of the pair fits.
   [[nodiscard]] std::uint64_t get_room_for(PairId pair_id) const {
+    const std::uint64_t free_bytes = space.get_free_bytes() + space.get_reservation(pair_id);
+    if (const KeptCopy* kept = find_kept_copy(pair_id)) {
+      if (kept->content == pb::KeptCopyReport::BLOCKING) return 0;
+      // A copy that is set aside also pins its data.
+      return kept->content == pb::KeptCopyReport::WRITES
+                 ? subtract_saturating(free_bytes, kept->stored_bytes)
+                 : free_bytes + kept->size_bytes;
+    }
     const Candidate* candidate = find_candidate(pair_id);
-    return space.get_free_bytes() + space.get_reservation(pair_id) +
-           (candidate == nullptr || candidate->is_standby ? 0 : candidate->size_bytes);
+    return free_bytes + (candidate == nullptr || candidate->is_standby ? 0 : candidate->size_bytes);
   }
   // Whether it could take the replica without running low on space for snapshots itself.
   [[nodiscard]] bool keeps_snapshot_room(PairId pair_id, std::uint64_t size_bytes) const {

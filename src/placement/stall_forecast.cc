@@ -34,6 +34,9 @@ std::optional<std::uint64_t> find_missing_bytes(const Scheduler& scheduler, cons
     if (free_bytes < replica.size_bytes) break;
     if (is_usable(zone.get_node(index))) return replica.stored_bytes;
   }
+  for (const NodeIndex index : zone.find_kept_copy_holders(replica.pair_id)) {
+    if (is_usable(zone.get_node(index))) return replica.stored_bytes;
+  }
   return std::nullopt;
 }
 

@@ -54,6 +54,10 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
     case WaitReason::kNoTarget:
       return {"no_target",
               "No other server outside the source's rack is in service. Start or add one."};
+    case WaitReason::kKeptCopy:
+      return {"kept_copy",
+              "The only possible target keeps a copy of the volume, and cannot take another beside "
+              "it. Add a server, or discard that copy."};
     case WaitReason::kSpreadGroup:
       return {"spread_group",
               "Every server with space has another volume of its spread group. Start or add a "

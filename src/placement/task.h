@@ -50,6 +50,7 @@ enum class WaitReason : std::uint8_t {
   kNoSpace,
   kSpaceReserved,
   kNoTarget,
+  kKeptCopy,
   kSpreadGroup,
   kConnectionFailed,
   kRetryDelay,

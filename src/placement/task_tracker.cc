@@ -251,6 +251,8 @@ void TaskTracker::handle_copy_failure(Task& task, pb::CopyReport::State state, T
   task.exclusions.push_back({assignment.source, assignment.target, retry_at, is_link_down});
   task.retry_reason =
       state == pb::CopyReport::TARGET_FULL ? WaitReason::kNoSpace : WaitReason::kRetryDelay;
+  if (assignment.target == assignment.replaced && state == pb::CopyReport::TARGET_FULL)
+    task.retry_reason = WaitReason::kKeptCopy;
   if (state == pb::CopyReport::TARGET_UNREACHABLE) {
     task.retry_reason = WaitReason::kConnectionFailed;
     if (Survivor* survivor = task.find_survivor(assignment.source)) ++survivor->failure_count;
@@ -300,11 +302,12 @@ void TaskTracker::cancel_move(Task& task, Time now) {
 void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now) {
   Node& target = zone_.get_node(assignment.target);
   BULKHEAD_CHECK(!task.assignment, "pair {} already has a copy", task.pair_id);
-  BULKHEAD_CHECK(assignment.target != assignment.replaced &&
-                     target.rack != zone_.get_node(assignment.source).rack,
-                 "node {:016x} is a member of pair {}, or in its source's rack", target.id,
-                 task.pair_id);
+  const bool is_in_place = assignment.target == assignment.replaced;
+  BULKHEAD_CHECK(
+      (!is_in_place || task.is_degraded()) && target.rack != zone_.get_node(assignment.source).rack,
+      "node {:016x} is a member of pair {}, or in its source's rack", target.id, task.pair_id);
   task.assignment = assignment;
+  if (is_in_place) return;
   if (task.is_degraded() && !zone_.get_node(assignment.replaced).is_replaced()) {
     admission_.add_lost_member(task.pair_id, assignment.replaced);
   }

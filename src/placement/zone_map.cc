@@ -31,19 +31,23 @@ Candidate to_candidate(const pb::CachedCopyReport& report) {
           report.watermark() == 0 ? 0 : report.stored_bytes(), report.watermark()};
 }
 
-template <typename Reports>
-void replace_copies(const Node& node, std::vector<Candidate>& copies, ZoneMap::HolderIndex& holders,
+KeptCopy to_candidate(const pb::KeptCopyReport& report) {
+  return {PairId(report.volume_id()), report.size_bytes(), report.stored_bytes(), report.content()};
+}
+
+template <typename Copy, typename Reports>
+void replace_copies(const Node& node, std::vector<Copy>& copies, ZoneMap::HolderIndex& holders,
                     const Reports& reports) {
-  const std::vector<Candidate> previous = std::exchange(copies, {});
+  const std::vector<Copy> previous = std::exchange(copies, {});
   copies.reserve(reports.size());
   for (const auto& report : reports) copies.push_back(to_candidate(report));
-  if (!std::ranges::is_sorted(copies, {}, &Candidate::pair_id))
-    std::ranges::sort(copies, {}, &Candidate::pair_id);
-  if (std::ranges::equal(previous, copies, {}, &Candidate::pair_id, &Candidate::pair_id)) return;
-  for (const Candidate& copy : previous) {
+  if (!std::ranges::is_sorted(copies, {}, &Copy::pair_id))
+    std::ranges::sort(copies, {}, &Copy::pair_id);
+  if (std::ranges::equal(previous, copies, {}, &Copy::pair_id, &Copy::pair_id)) return;
+  for (const Copy& copy : previous) {
     if (find_by_pair_id(copies, copy.pair_id) == nullptr) holders.erase({copy.pair_id, node.index});
   }
-  for (const Candidate& copy : copies) {
+  for (const Copy& copy : copies) {
     if (find_by_pair_id(previous, copy.pair_id) == nullptr)
       holders.emplace(copy.pair_id, node.index);
   }
@@ -181,6 +185,7 @@ void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time n
   sort_unique(node.peers);
   groups_.apply_inventory(node, previous);
   replace_copies(node, node.cached_copies, cache_holders_, inventory.cached_copies());
+  replace_copies(node, node.kept_copies, kept_copy_holders_, inventory.kept_copies());
   const auto get_key = [](const ReportedReplica& item) {
     return std::pair(item.pair_id, item.epoch);
   };
@@ -388,6 +393,12 @@ std::vector<NodeIndex> ZoneMap::find_candidate_holders(PairId pair_id) const {
 std::vector<NodeIndex> ZoneMap::find_copy_holders(PairId pair_id) const {
   std::vector<NodeIndex> holders = find_candidate_holders(pair_id);
   append_holders(cache_holders_, pair_id, holders);
+  return holders;
+}
+
+std::vector<NodeIndex> ZoneMap::find_kept_copy_holders(PairId pair_id) const {
+  std::vector<NodeIndex> holders;
+  append_holders(kept_copy_holders_, pair_id, holders);
   return holders;
 }
 

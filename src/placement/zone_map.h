@@ -93,6 +93,7 @@ class ZoneMap {
   [[nodiscard]] std::vector<NodeIndex> find_candidate_holders(PairId pair_id) const;
   // Those, and the nodes that hold a cached copy of it.
   [[nodiscard]] std::vector<NodeIndex> find_copy_holders(PairId pair_id) const;
+  [[nodiscard]] std::vector<NodeIndex> find_kept_copy_holders(PairId pair_id) const;
   // Whether the volume is in use, and so will probably be written again soon.
   [[nodiscard]] bool is_recently_written(const ReportedReplica& replica, Time now) const;
 
@@ -152,6 +153,7 @@ class ZoneMap {
   std::map<std::string, ServerMode> server_modes_;
   HolderIndex candidate_holders_;
   HolderIndex cache_holders_;
+  HolderIndex kept_copy_holders_;
   SlowNodeDetector slow_node_detector_;
 
   std::vector<IndexedSpace> indexed_spaces_;

@@ -91,6 +91,54 @@ BlockMatch match_block(const Replica& former, const PairHistory& history, std::u
   return has_acknowledged_writes ? BlockMatch::kAcknowledged : BlockMatch::kNone;
 }
 
+BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId member_id,
+                            const PairHistory& history, std::uint64_t offset,
+                            const BlockOrigin& origin) {
+  const PairId id = copy.get_id();
+  const pb::KeptBlocks& kept = copy.get_record().kept_blocks();
+  const std::uint64_t index = offset / kChunkSize;
+  const auto descent = history.find_descent(copy.get_history());
+  // A block that is not written may have been cleared by a copy that stopped inside its chunk.
+  if (!copy.get_record().has_kept_blocks() || !copy.can_supply_blocks() || !descent ||
+      kept.last_sequence() < origin.sequence ||
+      (store.get_written_blocks(id, index) & compute_block_mask(index, {offset, kBlockSize})) ==
+          0) {
+    return BlockMatch::kNone;
+  }
+  const Sequence shared_sequence = std::min(Sequence(kept.shared_sequence()),
+                                            descent->shared_sequence.value_or(kUnknownVersion));
+  // Another source may have sent a write that this member lacks.
+  const bool is_unchanged =
+      kept.source_node_id() == member_id ||
+      store.get_block_version(id, offset) <=
+          std::max(shared_sequence, copy.get_watermarks().find_span(index).sequence);
+  if (origin.sequence <= shared_sequence && !origin.has_uncommitted_write && is_unchanged &&
+      !find_block_origin(store, id, offset)) {
+    return BlockMatch::kExact;
+  }
+  return kept.cutover_epoch() >= origin.cutover_epoch ? BlockMatch::kAcknowledged
+                                                      : BlockMatch::kNone;
+}
+
+// The pair takes such a block like an exact one. So it is kept only if the source's mark proves
+// that no member has returned another content.
+bool keeps_own_block(const Store& store, const Replica& candidate, NodeId source_id,
+                     std::uint64_t offset, const BlockOrigin& origin) {
+  if (!origin.has_uncommitted_write &&
+      find_block_origin(store, candidate.get_id(), offset) == origin) {
+    return true;
+  }
+  const PairHistory history = candidate.get_history();
+  const BlockMatch match = match_kept_block(store, candidate, source_id, history, offset, origin);
+  const auto has_kept_mark = [&](const pb::Cutover& cutover) {
+    return cutover.epoch() <= origin.cutover_epoch || cutover.has_copied_all_marks();
+  };
+  return match == BlockMatch::kExact ||
+         (match == BlockMatch::kAcknowledged &&
+          origin.cutover_epoch < history.get_cutover_epoch() &&
+          std::ranges::all_of(history.get_list().cutovers(), has_kept_mark));
+}
+
 // A source may have missed the commit of its own cutover, so its `cutover_epoch` may be the earlier
 // one.
 bool is_removed_from_pair(NodeId node_id, Epoch cutover_epoch, const pb::CutoverList& cutovers,

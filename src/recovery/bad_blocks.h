@@ -40,6 +40,14 @@ enum class BlockMatch {
 BlockMatch match_block(const Replica& former, const PairHistory& history, std::uint64_t offset,
                        const BlockOrigin& origin);
 
+// The same for a copy with KeptBlocks, and a block that is bad on the member `member_id`.
+BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId member_id,
+                            const PairHistory& history, std::uint64_t offset,
+                            const BlockOrigin& origin);
+// Whether a candidate keeps its block in the place of an error marker from `source_id`.
+bool keeps_own_block(const Store& store, const Replica& candidate, NodeId source_id,
+                     std::uint64_t offset, const BlockOrigin& origin);
+
 // Whether the former member `node_id` is the one that bad blocks from the pair of `origin_epoch`
 // depend on: the member that this pair's cutover removed. `cutovers` are those of a present member.
 bool is_removed_from_pair(NodeId node_id, Epoch cutover_epoch, const pb::CutoverList& cutovers,

@@ -116,9 +116,26 @@ void ChunkSender::skip_zero_blocks(ChunkRead& read) {
   }
 }
 
+// The candidate may have the only intact copy of a bad block, so zeros replace the chunk's
+// clearing.
+void ChunkSender::fill_chunk(ChunkRead& read) {
+  const std::uint64_t start = read.step.index * kChunkSize;
+  const ByteRange range{start, std::min(kChunkSize, store_.find_replica(pair_id_)->size - start)};
+  // The last chunk of a larger candidate must be cleared.
+  if (read.step.chunk.mask > compute_block_mask(read.step.index, range)) return;
+  Buffer data = Buffer::allocate_zeroed(range.length);
+  std::ranges::copy(read.content->data.as_span(), data.data() + (read.range.offset - start));
+  read.content->data = std::move(data);
+  read_ahead_bytes_ += range.length - read.range.length;
+  read.range = range;
+  read.mask = compute_block_mask(read.step.index, range);
+  read.clears_chunk = false;
+}
+
 std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_limit) {
   if (reads_.empty() || !reads_.front()->content) return std::nullopt;
   ChunkRead& read = *reads_.front();
+  if (read.clears_chunk && !read.content->bad_blocks.empty()) fill_chunk(read);
   const std::uint64_t start = read.step.index * kChunkSize;
   Piece piece;
   piece.header.set_offset(start);

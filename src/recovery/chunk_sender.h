@@ -73,6 +73,7 @@ class ChunkSender final : public WriteObserver {
   void start_read(const std::shared_ptr<ChunkRead>& read, IoTicket ticket);
   static void skip_zero_blocks(ChunkRead& read);
   static void list_lost_blocks(ChunkRead& read);
+  void fill_chunk(ChunkRead& read);
   void finish_read(Piece& piece);
   void extend_empty_run(Piece& piece);
   void forget_bad_blocks(ByteRange range);

@@ -38,7 +38,8 @@ void CopyManager::apply_grants(const pb::Grants& grants, Time expires_at) {
     const Replica* replica = context_.replicas.find_replica(PairId(grant.volume_id()));
     const NodeId target(grant.target().node_id());
     if (replica == nullptr || !replica->has_peer(NodeId(grant.replaced_node_id())) ||
-        replica->has_peer(target) || target == context_.replicas.get_node_id()) {
+        (replica->has_peer(target) && grant.purpose() != pb::CopyGrant::REMIRROR) ||
+        target == context_.replicas.get_node_id()) {
       continue;
     }
     auto copy = copies_.find(replica->get_id());

@@ -109,6 +109,7 @@ bool CopySource::is_obsolete() const {
       !context_.replicas.is_trusted(*replica)) {
     return true;
   }
+  if (replica->has_peer(get_target_node_id()) && !replica->is_peer_unusable()) return true;
   return grant_.purpose() == pb::CopyGrant::REMIRROR && replica->is_paired() &&
          !replica->is_degraded();
 }
@@ -247,6 +248,14 @@ void CopySource::begin_copy(Replica& replica) {
   if (grant_.purpose() == pb::CopyGrant::MOVE)
     begin.set_pinned_bytes(context_.store.get_pinned_bytes(pair_id_));
   begin.set_has_proof(replica.get_integrity() == Integrity::kProven);
+  if (grant_.purpose() == pb::CopyGrant::REMIRROR) {
+    pb::BeginCopy::Remirror& remirror = *begin.mutable_remirror();
+    remirror.set_writer_number(replica.get_record().writer_number());
+    remirror.set_has_bad_blocks(replica.get_bad_block_count() > 0);
+    const std::vector<std::uint64_t> cut_ids =
+        context_.replicas.get_snapshots().list_cut_ids(pair_id_, /*includes_damaged=*/false);
+    remirror.mutable_cut_ids()->Add(cut_ids.begin(), cut_ids.end());
+  }
   send_message(message);
   is_list_requested_ = true;
   state_ = State::kListing;
@@ -483,7 +492,7 @@ void CopySource::seal_epoch(Replica& replica) {
   if (is_reusing_data() && !is_bug_injected("skip_audit"))
     context_.replicas.set_audit(replica, pb::AUDIT_READING);
   sealed_epoch_ = replica.get_epoch();
-  context_.replicas.seal_replica(replica);
+  context_.replicas.seal_replica(replica, get_target_node_id());
   set_state(State::kSealing);
 
   flush_store([this] { state_ = State::kSealed; });

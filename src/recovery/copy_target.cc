@@ -110,7 +110,7 @@ Replica* CopyTarget::find_copy_replica(PairId id, NodeId source, std::uint64_t c
   const bool is_owner = candidate != candidates_.end() && candidate->second.source == source &&
                         candidate->second.copy_id == copy_id && replica != nullptr &&
                         replica->get_instance() == candidate->second.instance &&
-                        replica->get_role() == ReplicaRole::kCandidate;
+                        replica->is_copy_target();
   return is_owner ? replica : nullptr;
 }
 
@@ -152,7 +152,7 @@ Sequence CopyTarget::choose_version(PairId id, const pb::CopyData& data) const {
 }
 
 bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
-  BULKHEAD_CHECK(replica.get_record().is_candidate() && replica.get_record().completed_epoch() == 0,
+  BULKHEAD_CHECK(replica.is_copy_target() && replica.get_record().completed_epoch() == 0,
                  "pair {:016x}", replica.get_id());
   if (replica.is_evictable_standby() && !replicas_.make_room_for_standby()) return false;
   const pb::CopyData& data = entry.message.copy_data();
@@ -183,7 +183,7 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   if (const auto chunk = std::exchange(entry.staged_chunk, std::nullopt)) {
     store_.install_chunk(replica.get_id(), index, *chunk, version);
   } else if (!payload.empty()) {
-    install_payload(replica.get_id(), data, payload, version);
+    install_payload(replica, data, payload, version);
   }
   for (int i = 0; i < data.origins_size(); ++i) {
     const std::uint64_t offset = data.bad_blocks(i);
@@ -228,12 +228,12 @@ bool CopyTarget::make_room_for_install(PairId id, ByteRange range) {
   SnapshotIndex& index = replicas_.get_snapshots();
   while (!replicas_.make_room_for_write(replica, range)) {
     if (replicas_.is_awaiting_space()) return false;
-    if (replica.has_needed_snapshots()) {
+    if (replica.has_needed_snapshots() && !replica.is_member()) {
       // As a former member, it learns when the members have fetched them.
       replicas_.evict_candidate(id);
       return false;
     }
-    if (index.get_snapshots(id).empty()) {
+    if (index.get_snapshots(id).empty() || replica.has_needed_snapshots()) {
       candidates_.at(id).is_out_of_space = true;
       return false;
     }
@@ -242,9 +242,10 @@ bool CopyTarget::make_room_for_install(PairId id, ByteRange range) {
   return true;
 }
 
-// A block that already has an error marker's mark is unchanged, and may be intact on this copy.
-void CopyTarget::install_payload(PairId id, const pb::CopyData& data, const Buffer& payload,
-                                 Sequence version) {
+// A block that is bad on the source may be intact on this copy, and then gets only the mark.
+void CopyTarget::install_payload(const Replica& replica, const pb::CopyData& data,
+                                 const Buffer& payload, Sequence version) {
+  const PairId id = replica.get_id();
   std::uint64_t start = data.offset();
   std::vector<std::uint64_t> bad_blocks;
   const auto install_until = [&](std::uint64_t end) {
@@ -257,8 +258,8 @@ void CopyTarget::install_payload(PairId id, const pb::CopyData& data, const Buff
   for (int i = 0; i < data.bad_blocks_size(); ++i) {
     const std::uint64_t offset = data.bad_blocks(i);
     if (data.clears_chunk() || i >= data.origins_size() ||
-        data.origins(i).has_uncommitted_write() ||
-        find_block_origin(store_, id, offset) != decode_origin(data.origins(i))) {
+        !keeps_own_block(store_, replica, candidates_.at(id).source, offset,
+                         decode_origin(data.origins(i)))) {
       bad_blocks.push_back(offset);
       continue;
     }
@@ -296,10 +297,7 @@ bool CopyTarget::finish_copy(Replica& replica, const pb::FinishCopy& finish) {
       finish.config().is_deleted())
     return false;
   replicas_.apply_config(finish.config(), ReplicaTable::ConfigSource::kPeer);
-  if (replica.get_role() != ReplicaRole::kCandidate ||
-      replica.get_epoch() != finish.config().epoch()) {
-    return false;
-  }
+  if (!replica.is_copy_target() || replica.get_epoch() != finish.config().epoch()) return false;
   replicas_.record_omitted_trims(replica, Sequence(finish.last_omitted_trim()));
   import_marker_list(store_, id, finish.markers());
   const bool needs_audit = !finish.is_freshly_read() && !is_bug_injected("skip_audit");
@@ -359,7 +357,11 @@ void CopyTarget::handle_inbound_closed(NodeId node_id) {
 
 void CopyTarget::update_replica(PairId id) {
   const Replica* replica = replicas_.find_replica(id);
-  if (replica == nullptr || replica->get_role() != ReplicaRole::kCandidate) {
+  const bool needs_polls = (replica != nullptr && replica->is_copy_target()) ||
+                           replicas_.get_set_aside_copies().find_copy(id) != nullptr;
+  if (needs_polls && !reclaim_timer_.is_pending())
+    reclaim_timer_.start(kReclaimInterval, [this] { reclaim_candidates(); });
+  if (replica == nullptr || !replica->is_copy_target()) {
     // Delayed messages of peers may have created and promoted it after its deletion or removal.
     if (candidates_.erase(id) != 0 && replica != nullptr && !replica->has_controller_config()) {
       query_configs_({id});
@@ -368,15 +370,12 @@ void CopyTarget::update_replica(PairId id) {
   }
   candidates_.try_emplace(
       id, Candidate{.instance = replica->get_instance(), .idle_since = runtime_.get_time()});
-  if (!reclaim_timer_.is_pending()) {
-    reclaim_timer_.start(kReclaimInterval, [this] { reclaim_candidates(); });
-  }
 }
 
 // Only a later epoch releases a complete candidate, and its source may be gone for good.
 void CopyTarget::release_candidate(PairId id) {
   const Replica* replica = replicas_.find_replica(id);
-  if (replica == nullptr || replica->get_role() != ReplicaRole::kCandidate) return;
+  if (replica == nullptr || !replica->is_copy_target()) return;
   if (replica->get_record().completed_epoch() == 0) return replicas_.cache_candidate(id);
   pb::Proposal proposal;
   proposal.set_kind(pb::Proposal::UNSEAL);
@@ -417,8 +416,12 @@ void CopyTarget::reclaim_candidates() {
     if (!is_cached && idle_time >= (is_kept ? kCacheLifetime : kReservationLifetime))
       release_candidate(id);
   }
+  const SetAsideCopies::Copies& set_aside_copies = replicas_.get_set_aside_copies().get_copies();
+  if (queries_caches) {
+    for (const auto& [id, copy] : set_aside_copies) abandoned_ids.push_back(id);
+  }
   if (!abandoned_ids.empty()) query_configs_(abandoned_ids);
-  if (!candidates_.empty()) {
+  if (!candidates_.empty() || !set_aside_copies.empty()) {
     reclaim_timer_.start(kReclaimInterval, [this] { reclaim_candidates(); });
   }
 }

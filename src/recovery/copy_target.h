@@ -57,7 +57,7 @@ class CopyTarget {
   [[nodiscard]] Sequence choose_version(PairId id, const pb::CopyData& data) const;
   bool clear_following_chunks(const Replica& replica, const pb::CopyData& data, Sequence version);
   bool make_room_for_install(PairId id, ByteRange range);
-  void install_payload(PairId id, const pb::CopyData& data, const Buffer& payload,
+  void install_payload(const Replica& replica, const pb::CopyData& data, const Buffer& payload,
                        Sequence version);
   void acknowledge_data(PairId id);
   bool finish_copy(Replica& replica, const pb::FinishCopy& finish);

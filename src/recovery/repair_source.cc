@@ -13,7 +13,8 @@ const pb::FetchBlock& get_block_request(const pb::PeerMessage& message) {
 }
 
 // How the replica's block relates to the one that `message` asks for.
-BlockMatch match_request(ReplicaTable& replicas, NodeId sender, const pb::PeerMessage& message) {
+BlockMatch match_request(const Store& store, ReplicaTable& replicas, NodeId sender,
+                         const pb::PeerMessage& message) {
   const Replica* replica = replicas.find_replica(PairId(message.volume_id()));
   const pb::FetchBlock& request = get_block_request(message);
   const ByteRange range{request.offset(), kBlockSize};
@@ -31,9 +32,11 @@ BlockMatch match_request(ReplicaTable& replicas, NodeId sender, const pb::PeerMe
   const PairHistory history = request.has_history()
                                   ? PairHistory(request.history(), Epoch(request.cutover_epoch()))
                                   : replica->get_history();
-  return match_block(*replica, history, request.offset(),
-                     {Epoch(request.epoch()), Sequence(request.committed_sequence()),
-                      request.has_uncommitted_write()});
+  const BlockOrigin origin{Epoch(request.epoch()), Sequence(request.committed_sequence()),
+                           request.has_uncommitted_write()};
+  return replica->is_former_member() && replica->get_record().is_partial()
+             ? match_kept_block(store, *replica, sender, history, request.offset(), origin)
+             : match_block(*replica, history, request.offset(), origin);
 }
 
 // A former member whose versions prove nothing may still hold the content with the lost checksum.
@@ -46,7 +49,7 @@ bool may_hold_lost_content(ReplicaTable& replicas, const pb::PeerMessage& messag
 
 // Whether `former` is the member whose removal ended the pair in which the block was found bad.
 bool is_removed_member(const Store& store, const Replica& former, const pb::FetchBlock& request) {
-  return !former.get_record().is_unused_copy() &&
+  return !former.get_record().is_unused_copy() && !former.get_record().is_partial() &&
          is_removed_from_pair(store.get_node_id(), Epoch(former.get_record().cutover_epoch()),
                               request.history(), Epoch(request.epoch()));
 }
@@ -88,7 +91,7 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
               .relay = std::move(relay),
               .message = make_peer_message(PairId(message.volume_id()), message.exchange_id())};
   reply.message.mutable_fetched_block()->set_offset(offset);
-  if (match_request(replicas_, sender, message) == BlockMatch::kNone &&
+  if (match_request(store_, replicas_, sender, message) == BlockMatch::kNone &&
       !may_hold_lost_content(replicas_, message)) {
     return reply.relay ? reply.relay->send(reply.message) : inbound_.send(sender, reply.message);
   }
@@ -97,7 +100,7 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
   auto queue_block = [this, message, was_marked,
                       reply = std::move(reply)](ReadResult content) mutable {
     pb::FetchedBlock& block = *reply.message.mutable_fetched_block();
-    if (const BlockMatch match = match_request(replicas_, reply.receiver, message);
+    if (const BlockMatch match = match_request(store_, replicas_, reply.receiver, message);
         match != BlockMatch::kNone) {
       Replica& replica = *replicas_.find_replica(PairId(message.volume_id()));
       block.set_is_exact(match == BlockMatch::kExact);

@@ -18,6 +18,10 @@ bool is_history_continued(const Replica& candidate, const pb::BeginCopy& begin) 
 
 pb::CopyProgress derive_former_progress(const Replica& former_member) {
   const pb::ReplicaRecord& record = former_member.get_record();
+  if (record.is_partial() && record.has_kept_blocks() && !record.is_suspect() &&
+      !record.is_unverified()) {
+    return record.copy_progress();
+  }
   if (record.is_partial() || former_member.get_integrity() > Integrity::kPresumed) return {};
   // Its completion has counted the source's uncommitted writes as committed.
   if (record.is_unused_copy()) return record.copy_progress();
@@ -36,7 +40,8 @@ std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate
   // A source of feature level 1 sends no trims.
   progress.set_oldest_listable_sequence(begin.has_last_sequence() ? begin.oldest_listable_sequence()
                                                                   : std::uint64_t{kUnknownVersion});
-  if (!begin.has_last_sequence() || candidate.get_integrity() > Integrity::kPresumed ||
+  const pb::ReplicaRecord& record = candidate.get_record();
+  if (!begin.has_last_sequence() || record.is_suspect() || record.is_unverified() ||
       !is_history_continued(candidate, begin)) {
     return progress;
   }
@@ -46,9 +51,8 @@ std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate
     return begin.has_proof() ? std::optional(progress) : std::nullopt;
   }
   // An earlier source may have sent chunks of a revert that this source lacks.
-  const Sequence oldest_sequence(
-      std::max(begin.oldest_listable_sequence(),
-               candidate.get_record().copy_progress().oldest_listable_sequence()));
+  const Sequence oldest_sequence(std::max(begin.oldest_listable_sequence(),
+                                          record.copy_progress().oldest_listable_sequence()));
   watermarks.restrict_to(oldest_sequence, Sequence(begin.committed_sequence()));
   if (watermarks.get_highest() == 0) return progress;
   *progress.mutable_watermarks() = watermarks.encode();

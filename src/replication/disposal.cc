@@ -54,7 +54,7 @@ Disposal check_member(const DisposalFacts& facts, const std::optional<MemberRepo
     // An unusable member is about to be replaced, so its history is not the pair's.
     if (disposal != Disposal::kDelete && member->is_usable) return disposal;
     if (member->has_missing_blocks || facts.is_retained) return Disposal::kKeepMissingBlocks;
-  } else if (!facts.is_partial && member->has_missing_blocks) {
+  } else if ((!facts.is_partial || facts.has_kept_blocks) && member->has_missing_blocks) {
     // Its zeros are the acknowledged content of a block whose first write was lost unacknowledged.
     return Disposal::kKeepMissingBlocks;
   }
@@ -99,9 +99,24 @@ Disposal decide_disposal(const DisposalFacts& facts) {
   if (facts.kind == Kind::kFormerMember) return decide_former_member(facts);
   // A complete candidate may be a member already, without having heard of it.
   const bool is_evictable = facts.kind == Kind::kIncompleteCandidate && !facts.is_unused_copy &&
-                            !facts.has_needed_snapshots && facts.cause == Cause::kEviction;
+                            !facts.has_needed_snapshots && !facts.has_kept_blocks &&
+                            facts.cause == Cause::kEviction;
   return is_evictable || facts.cause == Cause::kTombstone ? Disposal::kDelete
                                                           : Disposal::kKeepInUse;
+}
+
+Reuse decide_reuse(DisposalFacts facts, bool has_source_bad_blocks) {
+  const bool is_from_primary = facts.cause == Cause::kCopyFromPrimary;
+  std::optional<MemberReport>& source = is_from_primary ? facts.primary : facts.mirror;
+  if (!source || !source->is_usable || facts.is_retained) return Reuse::kRefuse;
+  facts.cut_ids.clear();
+  source->has_missing_blocks = false;
+  const Disposal disposal = check_member(facts, source);
+  if (disposal >= Disposal::kKeepLaterWrites) return Reuse::kSetAside;
+  if (disposal != Disposal::kDelete) return Reuse::kRefuse;
+  // No rule can tell which of its blocks are right, but an operator may.
+  const bool has_undecided_blocks = !facts.is_partial && !facts.can_supply_blocks;
+  return has_source_bad_blocks && has_undecided_blocks ? Reuse::kSetAside : Reuse::kContinue;
 }
 
 bool do_members_hold_snapshots(const DisposalFacts& facts) {

@@ -34,6 +34,9 @@ struct DisposalFacts {
   bool is_partial = false;
   // It was completed for a cutover that did not commit, so it has no write of its own.
   bool is_unused_copy = false;
+  // A re-mirror has begun on it, and has left the blocks that a member may lack. See KeptBlocks.
+  bool has_kept_blocks = false;
+  bool can_supply_blocks = false;
   std::uint64_t logged_writer_number = 0;
   // It knows that no write after its committed sequence was acknowledged.
   bool is_commit_exact = false;
@@ -57,8 +60,17 @@ enum class Disposal {
   kKeepOtherHistory,
 };
 
+// How a re-mirror may begin on a former member that decide_disposal() keeps.
+enum class Reuse {
+  kRefuse,
+  kContinue,  // The source has its writes. It keeps the blocks that the source cannot read.
+  kSetAside,  // Only after its data has been cloned.
+};
+
 // The only code that permits deleting a replica ("Former members" in docs/replication.md).
 Disposal decide_disposal(const DisposalFacts& facts);
+// `facts.cause` names the source.
+Reuse decide_reuse(DisposalFacts facts, bool has_source_bad_blocks);
 // Whether both members have reported each snapshot of the former member.
 bool do_members_hold_snapshots(const DisposalFacts& facts);
 

@@ -78,6 +78,8 @@ DisposalFacts Replica::collect_disposal_facts(DisposalFacts::Cause cause) const 
           .position = get_position(),
           .is_partial = record_.is_partial(),
           .is_unused_copy = record_.is_unused_copy(),
+          .has_kept_blocks = record_.has_kept_blocks(),
+          .can_supply_blocks = can_supply_blocks(),
           .logged_writer_number = record_.logged_writer_number(),
           .is_commit_exact = has_last_paired_as_primary_,
           .is_retained = get_config().retained_node_id() == node_id_,
@@ -90,6 +92,13 @@ DisposalFacts Replica::collect_disposal_facts(DisposalFacts::Cause cause) const 
 
 Disposal Replica::decide_release() const {
   return decide_disposal(collect_disposal_facts(DisposalFacts::Cause::kRelease));
+}
+
+bool Replica::is_kept_copy() const {
+  if (role_ == ReplicaRole::kCandidate) return has_needed_snapshots() || record_.has_kept_blocks();
+  if (record_.is_partial())
+    return is_former_member() && (!cut_ids_.empty() || record_.has_kept_blocks());
+  return is_former_member() || is_awaiting_witness() || get_integrity() > Integrity::kPresumed;
 }
 
 void Replica::adopt_config(const pb::VolumeConfig& config) {
@@ -113,6 +122,12 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
     } else {
       record_.set_is_stale(true);
     }
+  } else if (is_named && config.epoch() > get_epoch() &&
+             config.history_id() == get_config().history_id()) {
+    // A copy onto the source's own peer changes no member, so any later epoch ends its cutover.
+    // The peer stays stale unless its copy is complete.
+    if (is_sealed() && record_.is_sealed_for_peer()) adopt_cutover(get_epoch());
+    if (is_copy_target() && record_.completed_epoch() != 0) finish_rebuild();
   }
   if (is_named && config.history_id() != get_history().get_id()) record_.set_is_stale(true);
 
@@ -122,6 +137,7 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
     record_.clear_completed_epoch();
     record_.clear_source_node_id();
     record_.clear_pending_cutover();
+    record_.clear_is_sealed_for_peer();
     is_peer_unusable_ = false;
     peer_size_limit_.reset();
     former_members_.clear();
@@ -136,6 +152,13 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
   // revert that has since completed. A proven replica stores the detach again below.
   if (has_pending_revert(config) || config.change_count() != get_config().change_count()) {
     record_.clear_detached_attachment_number();
+  }
+  // Only a copy that begins on a member may go on there.
+  if (!record_.is_candidate() && !have_same_members(config, get_config()) &&
+      (is_member() || is_named)) {
+    record_.clear_copy_progress();
+    record_.clear_kept_blocks();
+    record_.clear_has_needed_snapshots();
   }
   *record_.mutable_config() = config;
   role_ = derive_role();
@@ -171,17 +194,26 @@ void Replica::promote_candidate(const pb::VolumeConfig& config) {
   record_.clear_copy_progress();
   record_.clear_is_unused_copy();
   record_.clear_has_needed_snapshots();
+  record_.clear_kept_blocks();
+}
+
+void Replica::finish_rebuild() {
+  adopt_cutover(Epoch(record_.completed_epoch()));
+  record_.clear_is_stale();
+  record_.clear_is_partial();
+  record_.clear_copy_progress();
+  record_.clear_has_needed_snapshots();
 }
 
 void Replica::keep_candidate() {
-  BULKHEAD_CHECK(
-      role_ == ReplicaRole::kCandidate && (record_.is_unused_copy() || has_needed_snapshots()),
-      "pair {:016x}", id_);
+  BULKHEAD_CHECK(is_needed_candidate(), "pair {:016x}", id_);
   // An unfinished copy has left its head a mixture of two times.
   if (!record_.is_unused_copy()) {
-    set_history({});
     record_.set_is_partial(true);
     record_.set_is_stale(true);
+  }
+  if (!record_.is_unused_copy() && !record_.has_kept_blocks()) {
+    set_history({});
     record_.clear_copy_progress();
   }
   record_.clear_has_needed_snapshots();
@@ -190,11 +222,21 @@ void Replica::keep_candidate() {
   role_ = derive_role();
 }
 
+void Replica::follow_source(NodeId source_id, const PairHistory& history) {
+  const auto descent = history.find_descent(get_history());
+  if (!descent || record_.is_suspect()) return record_.clear_kept_blocks();
+  pb::KeptBlocks& blocks = *record_.mutable_kept_blocks();
+  if (blocks.source_node_id() != source_id) blocks.clear_source_node_id();
+  if (descent->shared_sequence && *descent->shared_sequence < blocks.shared_sequence())
+    blocks.set_shared_sequence(*descent->shared_sequence);
+}
+
 // An operator has declared that this replica's data is the volume's.
 void Replica::promote_kept_copy(const pb::VolumeConfig& config) {
   set_history(PairHistory::create_promoted(config.history_id(), node_id_, stored_.last_sequence));
   record_.clear_copy_progress();
   record_.clear_is_unused_copy();
+  record_.clear_kept_blocks();
   record_.clear_is_stale();
   record_.clear_is_suspect();
   record_.clear_is_unverified();
@@ -306,9 +348,10 @@ void Replica::unpair(Time now) {
   needs_sync_ = true;
 }
 
-void Replica::seal() {
+void Replica::seal(bool is_for_peer) {
   BULKHEAD_CHECK(is_intact() && !is_sealed(), "pair {:016x}", id_);
   record_.set_sealed_epoch(get_epoch());
+  record_.set_is_sealed_for_peer(is_for_peer);
   pb::Cutover& cutover = *record_.mutable_pending_cutover();
   cutover.set_epoch(get_epoch());
   cutover.set_source_node_id(node_id_);
@@ -318,8 +361,7 @@ void Replica::seal() {
 }
 
 void Replica::complete_copy(NodeId source_id, const pb::FinishCopy& finish) {
-  BULKHEAD_CHECK(role_ == ReplicaRole::kCandidate && finish.config().epoch() == get_epoch(),
-                 "pair {:016x}", id_);
+  BULKHEAD_CHECK(is_copy_target() && finish.config().epoch() == get_epoch(), "pair {:016x}", id_);
   record_.set_completed_epoch(get_epoch());
   record_.set_source_node_id(source_id);
   *record_.mutable_pending_cutover() = finish.cutover();

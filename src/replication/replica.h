@@ -142,8 +142,24 @@ class Replica {
   // On a former member: why it is kept.
   [[nodiscard]] Disposal decide_release() const;
   [[nodiscard]] DisposalFacts collect_disposal_facts(DisposalFacts::Cause cause) const;
+  // Whether its blocks are those of its history, so that a member may take one from it.
+  [[nodiscard]] bool can_supply_blocks() const {
+    return !record_.is_suspect() && (record_.has_kept_blocks() || !record_.is_stale());
+  }
+  // Whether the controller is to list it for an operator. See KeptCopy.
+  [[nodiscard]] bool is_kept_copy() const;
 
   // Copies.
+  // Whether it is a candidate, or a stale member on which its peer has begun a copy.
+  [[nodiscard]] bool is_copy_target() const {
+    return role_ == ReplicaRole::kCandidate ||
+           (is_member() && record_.is_partial() && record_.has_copy_progress());
+  }
+  // Such a candidate is never deleted. When its copy ends, it is a former member again.
+  [[nodiscard]] bool is_needed_candidate() const {
+    return role_ == ReplicaRole::kCandidate &&
+           (record_.is_unused_copy() || has_needed_snapshots() || record_.has_kept_blocks());
+  }
   [[nodiscard]] bool is_reserved_standby() const {
     return record_.is_standby() &&
            get_config().placement_rules().standby() == pb::PlacementRules::RESERVED;
@@ -154,7 +170,6 @@ class Replica {
   [[nodiscard]] bool is_cached() const {
     return role_ == ReplicaRole::kCandidate && record_.is_cached();
   }
-  // Such a candidate is never deleted. When its copy ends, it is a former member again.
   [[nodiscard]] bool has_needed_snapshots() const {
     return record_.has_needed_snapshots() && !cut_ids_.empty();
   }
@@ -283,7 +298,10 @@ class Replica {
   void adopt_config(const pb::VolumeConfig& config);
   void adopt_cutover(Epoch sealed_epoch);
   void promote_candidate(const pb::VolumeConfig& config);
+  void finish_rebuild();
   void keep_candidate();
+  // Narrows its KeptBlocks to what holds for a copy from `source_id`, which has `history`.
+  void follow_source(NodeId source_id, const PairHistory& history);
   void promote_kept_copy(const pb::VolumeConfig& config);
   // Records that the replica has every acknowledged write. Returns whether the record has changed.
   bool verify();
@@ -291,7 +309,7 @@ class Replica {
   // Returns whether the record has changed.
   bool pair(bool are_writers_announced);
   void unpair(Time now);
-  void seal();
+  void seal(bool is_for_peer);
   void complete_copy(NodeId source_id, const pb::FinishCopy& finish);
   // Call before each write. Returns whether the record has changed.
   bool update_write_origin(bool has_blocks);

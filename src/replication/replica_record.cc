@@ -51,6 +51,7 @@ bool is_disposable_replica(const std::string& encoded_record) {
   facts.kind = DisposalFacts::Kind::kIncompleteCandidate;
   facts.cause = DisposalFacts::Cause::kEviction;
   facts.is_unused_copy = record.is_unused_copy();
+  facts.has_kept_blocks = record.has_kept_blocks();
   facts.has_needed_snapshots = record.has_needed_snapshots();
   return decide_disposal(facts) == Disposal::kDelete;
 }

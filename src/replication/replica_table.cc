@@ -54,8 +54,12 @@ Status ReplicaTable::load_replicas() {
   const std::optional<LogDamage> damage = store_.get_log_damage();
   for (const PairId id : store_.list_replicas()) {
     pb::ReplicaRecord record;
-    if (!record.ParseFromString(store_.find_replica(id)->metadata) ||
-        record.config().volume_id() != id) {
+    const bool is_parsed = record.ParseFromString(store_.find_replica(id)->metadata);
+    if (is_parsed && set_aside_copies_.load_replica(id, record)) {
+      notify_change(PairId(record.config().volume_id()));
+      continue;
+    }
+    if (!is_parsed || record.config().volume_id() != id) {
       return make_error(StatusCode::kDataLoss, "the record of volume {} is malformed",
                         format_volume_id(id));
     }
@@ -119,6 +123,7 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
   if (const Status status = check_config_size(config); !status.ok()) {
     return spdlog::error("ignoring a config: {}", get_message(status));
   }
+  if (config.is_deleted()) purge_set_aside_copies(id);
   Replica* replica = find_replica(id);
   if (replica == nullptr) {
     if (source != ConfigSource::kController) return;
@@ -242,12 +247,14 @@ void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Rea
                                      Sequence version) {
   BULKHEAD_CHECK(replica.is_intact() && !replica.is_sealed(), "pair {:016x}", replica.get_id());
   replica.announce_write({offset, kBlockSize});
-  // The snapshots and clones that share the block have the same content, unless it is undecided.
-  const bool is_decided = !replica.has_inherited_marks();
-  if (!(is_decided && content.bad_blocks.empty()) &&
-      make_room_for_write(replica, {offset, kBlockSize})) {
+  // The snapshots and clones that share the block have the same content, unless it is undecided, or
+  // this replica may lack a write that the block's supplier has.
+  const bool is_marker = !content.bad_blocks.empty();
+  const bool fits_all_images = !replica.has_inherited_marks() &&
+                               (is_marker || replica.get_integrity() == Integrity::kProven);
+  if ((!fits_all_images || is_marker) && make_room_for_write(replica, {offset, kBlockSize})) {
     store_.install_blocks(replica.get_id(), offset, std::move(content), version);
-  } else if (is_decided) {
+  } else if (fits_all_images) {
     store_.repair_blocks(replica.get_id(), offset, std::move(content));
   }
   notify_change(replica.get_id());
@@ -294,9 +301,9 @@ void ReplicaTable::set_writer_number(Replica& replica, std::uint64_t writer_numb
   save_record(replica);
 }
 
-void ReplicaTable::seal_replica(Replica& replica) {
+void ReplicaTable::seal_replica(Replica& replica, NodeId candidate_id) {
   if (is_bug_injected("skip_seal")) return;
-  replica.seal();
+  replica.seal(/*is_for_peer=*/replica.has_peer(candidate_id));
   save_record(replica);
   unpair_replica(replica);
 }
@@ -356,13 +363,6 @@ void ReplicaTable::forget_member_report(PairId id, NodeId member_id) {
   if (replica != nullptr && replica->member_reports_.erase(member_id) != 0) notify_change(id);
 }
 
-void ReplicaTable::discard_former_member(PairId id) {
-  Replica* replica = find_replica(id);
-  if (replica != nullptr && try_delete_replica(*replica, Cause::kOperatorDiscard)) {
-    spdlog::warn("volume {}: an operator has discarded this former member", format_volume_id(id));
-  }
-}
-
 Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::BeginCopy& begin) {
   const pb::VolumeConfig& config = begin.config();
   const PairId id(config.volume_id());
@@ -373,6 +373,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     return absl::UnavailableError("this node is starting or stopping");
   }
   apply_config(config, ConfigSource::kPeer);
+  if (is_named_by(config)) return prepare_stale_member(source_id, begin);
   const bool is_evictable =
       is_standby && config.placement_rules().standby() != pb::PlacementRules::RESERVED;
   const Eviction eviction = is_evictable ? Eviction::kCaches : Eviction::kStandbys;
@@ -385,20 +386,24 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
       PairHistory(begin.history()).get_cutover_epoch() > held->get_record().cutover_epoch()) {
     evict_candidate(id);
   }
-  // A standby is not worth the last copy but one.
+  // A standby is not worth the last copy but one, and only a re-mirror spares kept blocks.
   if (const Replica* held = find_replica(id);
-      held != nullptr && held->has_needed_snapshots() && is_standby) {
+      held != nullptr && ((held->has_needed_snapshots() && is_standby) ||
+                          (held->get_record().has_kept_blocks() && !begin.has_remirror()))) {
     evict_candidate(id);
   }
   if (Replica* held = find_replica(id); held != nullptr && held->is_former_member() &&
-                                        !is_standby && !is_named_by(config) &&
+                                        !is_standby &&
                                         names_member(held->get_config(), source_id)) {
     const bool is_primary = held->get_config().primary().node_id() == source_id;
     const Cause cause = is_primary ? Cause::kCopyFromPrimary : Cause::kCopyFromMirror;
-    if (!try_release_head(*held, cause)) try_delete_replica(*held, cause);
+    if (!try_release_head(*held, cause) && !try_delete_replica(*held, cause) &&
+        accepts_remirror(begin)) {
+      BULKHEAD_RETURN_IF_ERROR(reuse_former_member(*held, source_id, begin, cause));
+    }
   }
   Replica* replica = find_replica(id);
-  if (is_named_by(config) || missing_replicas_.contains(id) ||
+  if (missing_replicas_.contains(id) ||
       (replica != nullptr && !is_incomplete_candidate(*replica))) {
     return make_error(StatusCode::kFailedPrecondition, "this node holds volume {}",
                       format_volume_id(PairId(config.volume_id())));
@@ -416,6 +421,8 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     return make_error(StatusCode::kResourceExhausted, "no space to reserve volume {}",
                       format_volume_id(id));
   }
+  if (replica->get_record().has_kept_blocks())
+    replica->follow_source(source_id, PairHistory(begin.history()));
   BULKHEAD_RETURN_IF_ERROR(resume_candidate(*replica, begin));
   // A former member's copy that still has snapshots keeps its reservation.
   if (!is_reserved) store_.set_replica_reserved(id, false).IgnoreError();
@@ -477,14 +484,16 @@ void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
 }
 
 void ReplicaTable::record_omitted_trims(Replica& replica, Sequence last_trim) {
-  BULKHEAD_CHECK(is_incomplete_candidate(replica), "pair {:016x}", replica.get_id());
+  BULKHEAD_CHECK(replica.is_copy_target() && replica.get_record().completed_epoch() == 0,
+                 "pair {:016x}", replica.get_id());
   pb::CopyProgress& progress = *replica.record_.mutable_copy_progress();
   if (last_trim > progress.oldest_listable_sequence())
     progress.set_oldest_listable_sequence(last_trim);
 }
 
 void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
-  BULKHEAD_CHECK(is_incomplete_candidate(replica), "pair {:016x}", replica.get_id());
+  BULKHEAD_CHECK(replica.is_copy_target() && replica.get_record().completed_epoch() == 0,
+                 "pair {:016x}", replica.get_id());
   Watermarks watermarks = replica.get_watermarks();
   watermarks.raise(span);
   *replica.record_.mutable_copy_progress()->mutable_watermarks() = watermarks.encode();
@@ -502,10 +511,8 @@ void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
 void ReplicaTable::cache_candidate(PairId id) {
   Replica* replica = find_replica(id);
   if (replica == nullptr || !is_incomplete_candidate(*replica)) return;
-  if (replica->get_record().is_unused_copy() || replica->has_needed_snapshots() ||
-      replica->get_watermarks().get_highest() == 0) {
+  if (replica->is_needed_candidate() || replica->get_watermarks().get_highest() == 0)
     return evict_candidate(id);
-  }
   replica->record_.set_is_cached(true);
   replica->record_.set_is_standby(false);
   cached_ids_.insert(id);
@@ -602,10 +609,7 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
   if (decide_disposal(replica.collect_disposal_facts(cause)) != Disposal::kDelete) return false;
   if (cause == Cause::kTombstone && replica.is_former_member() &&
       replica.decide_release() >= Disposal::kKeepLaterWrites) {
-    spdlog::warn(
-        "volume {}: the purge deletes a kept copy with last_sequence={}, which may have "
-        "writes that the members and the volume's clones lack",
-        format_volume_id(id), replica.get_stored().last_sequence);
+    record_purged_copy(id, replica.get_stored().last_sequence);
   }
   pb::CopyProgress progress;
   if (replica.is_former_member() && cause != Cause::kTombstone &&
@@ -635,14 +639,16 @@ void ReplicaTable::erase_replica(PairId id) {
 }
 
 void ReplicaTable::convert_to_candidate(const Replica& replica, pb::CopyProgress progress,
-                                        bool has_needed_snapshots) {
+                                        bool has_needed_snapshots,
+                                        const std::optional<pb::KeptBlocks>& kept_blocks) {
   const PairId id = replica.get_id();
   pb::ReplicaRecord record;
   *record.mutable_config() = replica.get_config();
   *record.mutable_history() = replica.get_history().get_list();
   record.set_cutover_epoch(replica.get_record().cutover_epoch());
   record.set_is_candidate(true);
-  record.set_is_cached(!has_needed_snapshots);
+  record.set_is_cached(!has_needed_snapshots && !kept_blocks);
+  if (kept_blocks) *record.mutable_kept_blocks() = *kept_blocks;
   record.set_has_needed_snapshots(has_needed_snapshots);
   *record.mutable_copy_progress() = std::move(progress);
   erase_replica(id);

@@ -10,6 +10,7 @@
 #include "io/runtime.h"
 #include "protocol/membership.pb.h"
 #include "replication/replica.h"
+#include "replication/set_aside_copies.h"
 #include "replication/snapshot_index.h"
 #include "storage/store.h"
 
@@ -72,7 +73,7 @@ class ReplicaTable {
   void raise_writer_number(Replica& replica, std::uint64_t writer_number);
   // May lower it, but only by numbers that no client was offered.
   void set_writer_number(Replica& replica, std::uint64_t writer_number);
-  void seal_replica(Replica& replica);
+  void seal_replica(Replica& replica, NodeId candidate_id);
   // Call on a sealed source. See Cutover.has_copied_all_marks.
   void record_copied_marks(Replica& replica);
   void set_audit(Replica& replica, pb::BlockAudit audit);
@@ -111,13 +112,21 @@ class ReplicaTable {
   void record_member_report(Replica& replica, NodeId member_id, MemberReport report);
   void record_supplied_block(Replica& replica);
   void forget_member_report(PairId id, NodeId member_id);
-  // On an operator's order. Does nothing unless the replica is a former member.
-  void discard_former_member(PairId id);
+  // On an operator's order. Deletes the data of a former member, of a stale member, or of a copy
+  // that is set aside.
+  void discard_kept_copy(PairId id);
+  // From feature level 3, a re-mirror may begin on a kept copy or a stale member.
+  void enable_kept_copy_reuse() { reuses_kept_copies_ = true; }
+  [[nodiscard]] bool reuses_kept_copies() const { return reuses_kept_copies_; }
+  [[nodiscard]] const SetAsideCopies& get_set_aside_copies() const { return set_aside_copies_; }
+  // The copies with writes that the members lacked, which tombstones have deleted in this process.
+  [[nodiscard]] std::uint64_t get_purged_copy_count() const { return purged_copy_count_; }
 
   // Whether an allocation that has just failed may succeed soon; see Store::request_free_bytes().
   [[nodiscard]] bool is_awaiting_space() const { return store_.is_awaiting_space(); }
 
-  // Returns the existing candidate or a new one. Fails with kResourceExhausted, with
+  // Returns the existing candidate, a new one, or the stale member that the copy is to rebuild.
+  // Fails with kResourceExhausted, with
   // kFailedPrecondition if the node holds another replica of the volume that it must keep, or with
   // kDataLoss if the candidate's watermark shows that the source has lost a committed write. Fails
   // with kUnavailable before the first registration.
@@ -185,9 +194,22 @@ class ReplicaTable {
   // Makes a former member a candidate that keeps the snapshots that a member lacks, which likewise
   // invalidates it.
   bool try_release_head(const Replica& former_member, DisposalFacts::Cause cause);
+  [[nodiscard]] bool has_room_beside_snapshots(PairId id, const pb::CopyProgress& progress) const;
+  [[nodiscard]] bool accepts_remirror(const pb::BeginCopy& begin) const;
+  // Invalidates `replica`, unless it fails or decide_reuse() refuses.
+  Status reuse_former_member(Replica& replica, NodeId source_id, const pb::BeginCopy& begin,
+                             DisposalFacts::Cause cause);
+  std::optional<pb::KeptBlocks> describe_kept_blocks(const Replica& former_member, NodeId source_id,
+                                                     const pb::BeginCopy& begin);
+  Status set_replica_aside(const Replica& replica);
+  Result<Replica*> prepare_stale_member(NodeId source_id, const pb::BeginCopy& begin);
+  void clear_stale_member(Replica& replica);
+  void purge_set_aside_copies(PairId id);
+  void record_purged_copy(PairId id, Sequence last_sequence);
   void erase_replica(PairId id);
   void convert_to_candidate(const Replica& replica, pb::CopyProgress progress,
-                            bool has_needed_snapshots);
+                            bool has_needed_snapshots,
+                            const std::optional<pb::KeptBlocks>& kept_blocks = std::nullopt);
   Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
   void clear_sequence(PairId id);
   // Verifies the replica by the witnesses in its record, and records a stop of its peer there.
@@ -205,6 +227,7 @@ class ReplicaTable {
   absl::AnyInvocable<void(PairId)> on_change_;
   std::map<PairId, Replica> replicas_;
   SnapshotIndex snapshots_{store_, [this](PairId id) { handle_snapshot_change(id); }};
+  SetAsideCopies set_aside_copies_{runtime_, store_};
   absl::flat_hash_map<PairId, Replica*> replica_index_;
   std::map<PairId, pb::VolumeConfig> missing_replicas_;
   absl::btree_set<PairId> undersized_ids_;
@@ -217,6 +240,8 @@ class ReplicaTable {
   absl::flat_hash_map<PairId, Time> promotion_times_;
   std::uint64_t file_system_free_bytes_ = UINT64_MAX;
   std::uint64_t last_instance_ = 0;
+  std::uint64_t purged_copy_count_ = 0;
+  bool reuses_kept_copies_ = false;
   bool is_disk_verified_ = false;
   bool was_rolled_back_ = false;
   // Whether a member that it creates may be one that an earlier process had, and its disk has lost.

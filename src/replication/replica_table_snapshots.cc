@@ -154,15 +154,16 @@ bool ReplicaTable::try_release_head(const Replica& former_member, DisposalFacts:
   facts.cut_ids.clear();
   if (decide_disposal(facts) != Disposal::kDelete) return false;
   pb::CopyProgress progress = derive_former_progress(former_member);
-  // Without a watermark, the copy replaces every chunk that the snapshots share.
-  const PairId id = former_member.get_id();
-  if (progress.watermarks().empty() &&
-      compute_reserved_bytes() + store_.get_stored_bytes(id) >
-          store_.get_capacity() + store_.compute_snapshot_sizes(id).unshared_bytes) {
-    return false;
-  }
+  if (!has_room_beside_snapshots(former_member.get_id(), progress)) return false;
   convert_to_candidate(former_member, std::move(progress), /*has_needed_snapshots=*/true);
   return true;
+}
+
+// Without a watermark, the copy replaces every chunk that the snapshots share.
+bool ReplicaTable::has_room_beside_snapshots(PairId id, const pb::CopyProgress& progress) const {
+  return !progress.watermarks().empty() ||
+         compute_reserved_bytes() + store_.get_stored_bytes(id) <=
+             store_.get_capacity() + store_.compute_snapshot_sizes(id).unshared_bytes;
 }
 
 void ReplicaTable::handle_snapshot_change(PairId id) {

@@ -103,10 +103,7 @@ bool ReplicaTable::try_reserve_replica(PairId id, Eviction eviction) {
 
 // A copy of an unavailable volume may be all that is left of it.
 std::optional<ReplicaTable::EvictionRank> ReplicaTable::rank_victim(const Replica& replica) const {
-  if (!is_incomplete_candidate(replica) || replica.get_record().is_unused_copy() ||
-      replica.has_needed_snapshots()) {
-    return std::nullopt;
-  }
+  if (!is_incomplete_candidate(replica) || replica.is_needed_candidate()) return std::nullopt;
   const auto promotion = promotion_times_.find(replica.get_id());
   const bool is_promoted = promotion != promotion_times_.end() &&
                            runtime_.get_time() - promotion->second < kPromotionTimeout;

@@ -67,6 +67,8 @@ void ReplicaTable::record_clean_stop(std::uint64_t incarnation) {
 
 void ReplicaTable::require_sequence(Replica& replica, Sequence sequence) {
   BULKHEAD_CHECK(replica.is_member(), "pair {:016x}", replica.get_id());
+  // An incomplete copy has no sequence number.
+  if (replica.is_copy_target() && replica.get_record().completed_epoch() == 0) return;
   if (sequence <= replica.get_stored().last_sequence ||
       sequence <= replica.get_record().required_sequence() ||
       is_bug_injected("ignore_client_evidence")) {

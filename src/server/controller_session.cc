@@ -87,7 +87,7 @@ void ControllerSession::send_registration(bool includes_configs) {
     registration.add_versions(replica.get_durable_version());
     if (!includes_configs) continue;
     *registration.add_configs() = replica.get_config();
-    if (replica.get_record().completed_epoch() != 0) {
+    if (replica.get_record().completed_epoch() != 0 && !replica.is_member()) {
       pb::CompleteCandidate& candidate = *registration.add_complete_candidates();
       candidate.set_volume_id(id);
       candidate.set_source_node_id(replica.get_record().source_node_id());
@@ -239,6 +239,7 @@ void ControllerSession::save_relay_stopped(bool is_stopped) {
 }
 
 void ControllerSession::save_state() {
+  if (get_feature_level() >= FeatureLevel::kLevel3) replicas_.enable_kept_copy_reuse();
   store_.set_node_metadata(state_.SerializeAsString());
   store_.flush([this, state = state_] { durable_state_ = state; });
 }
@@ -271,7 +272,7 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
     peers_.retry_peer(node_id);
   replicas_.record_absent_peers(update.absent_peers());
   for (const std::uint64_t id : update.discarded_volume_ids()) {
-    replicas_.discard_former_member(PairId(id));
+    replicas_.discard_kept_copy(PairId(id));
   }
   handlers_.on_update(update);
   const bool is_awaited = !update.configs().empty() || !update.discarded_volume_ids().empty() ||

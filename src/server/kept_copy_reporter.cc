@@ -5,19 +5,10 @@
 namespace bulkhead {
 namespace {
 
-std::optional<pb::KeptCopy::Reason> derive_reason(const Replica& replica) {
-  if (replica.has_needed_snapshots()) return pb::KeptCopy::SNAPSHOTS_ONLY;
-  if (replica.get_record().is_partial()) {
-    const bool has_snapshots =
-        !replica.collect_disposal_facts(DisposalFacts::Cause::kRelease).cut_ids.empty();
-    if (replica.is_former_member() && has_snapshots) return pb::KeptCopy::SNAPSHOTS_ONLY;
-    return std::nullopt;
-  }
-  if (replica.is_awaiting_witness() ||
-      (replica.is_member() && replica.get_integrity() > Integrity::kPresumed)) {
-    return pb::KeptCopy::UNTRUSTED_MEMBER;
-  }
-  if (!replica.is_former_member()) return std::nullopt;
+pb::KeptCopy::Reason derive_reason(const Replica& replica) {
+  if (replica.is_member()) return pb::KeptCopy::UNTRUSTED_MEMBER;
+  if (!replica.is_former_member() || replica.get_record().is_partial())
+    return pb::KeptCopy::SNAPSHOTS_ONLY;
   switch (replica.decide_release()) {
     case Disposal::kKeepMissingBlocks:
       return pb::KeptCopy::MISSING_BLOCKS;
@@ -30,26 +21,43 @@ std::optional<pb::KeptCopy::Reason> derive_reason(const Replica& replica) {
   }
 }
 
-pb::KeptCopy describe_copy(const Replica& replica, pb::KeptCopy::Reason reason) {
-  const pb::ReplicaRecord& record = replica.get_record();
+pb::KeptCopy describe_copy(const pb::ReplicaRecord& record, bool is_member, Sequence last_sequence,
+                           pb::KeptCopy::Reason reason) {
+  const PairHistory history(record.history(), Epoch(record.cutover_epoch()));
   pb::KeptCopy copy;
-  copy.set_volume_id(replica.get_id());
+  copy.set_volume_id(record.config().volume_id());
   copy.set_reason(reason);
   copy.set_history_id(record.history().history_id());
-  copy.set_cutover_epoch(
-      replica.get_history().find_cutover_epoch_before(replica.get_stored().last_sequence));
-  copy.set_last_sequence(replica.get_stored().last_sequence);
-  copy.set_member_epoch(get_member_epoch(record, replica.is_member()));
-  copy.set_size_bytes(replica.get_stored().size);
+  copy.set_cutover_epoch(history.find_cutover_epoch_before(last_sequence));
+  copy.set_last_sequence(last_sequence);
+  copy.set_member_epoch(get_member_epoch(record, is_member));
+  return copy;
+}
+
+// The controller lists one copy for each node. The replica goes first, since it can be promoted.
+std::optional<pb::KeptCopy> find_kept_copy(ReplicaTable& replicas, PairId id) {
+  if (const Replica* replica = replicas.find_replica(id);
+      replica != nullptr && replica->is_kept_copy()) {
+    pb::KeptCopy copy = describe_copy(replica->get_record(), replica->is_member(),
+                                      replica->get_stored().last_sequence, derive_reason(*replica));
+    copy.set_size_bytes(replica->get_stored().size);
+    return copy;
+  }
+  const SetAsideCopies::Copy* set_aside = replicas.get_set_aside_copies().find_copy(id);
+  if (set_aside == nullptr) return std::nullopt;
+  pb::KeptCopy copy = describe_copy(
+      set_aside->record, /*is_member=*/false, set_aside->last_sequence,
+      set_aside->has_other_history() ? pb::KeptCopy::OTHER_HISTORY : pb::KeptCopy::LATER_WRITES);
+  copy.set_size_bytes(set_aside->record.config().size_bytes());
+  copy.set_is_set_aside(true);
   return copy;
 }
 
 }  // namespace
 
 bool KeptCopyReporter::update_replica(PairId id) {
-  const Replica* replica = replicas_.find_replica(id);
-  if (const auto reason = replica != nullptr ? derive_reason(*replica) : std::nullopt) {
-    const pb::KeptCopy copy = describe_copy(*replica, *reason);
+  if (const std::optional<pb::KeptCopy> found = find_kept_copy(replicas_, id)) {
+    const pb::KeptCopy& copy = *found;
     if (std::exchange(copies_[id], copy).SerializeAsString() == copy.SerializeAsString()) {
       return false;
     }

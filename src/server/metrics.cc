@@ -11,6 +11,10 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
   std::uint64_t bad_block_count = 0;
   Time first_degraded_at = now;
   Time first_writer_arrival = now;
+  for (const auto& [id, copy] : node.get_replicas().get_set_aside_copies().get_copies()) {
+    ++kept_counts[copy.has_other_history() ? Disposal::kKeepOtherHistory
+                                           : Disposal::kKeepLaterWrites];
+  }
   for (const auto& [id, replica] : node.get_replicas().get_replicas()) {
     if (replica.is_cached()) continue;
     ++counts_by_role.at(static_cast<std::size_t>(replica.get_role()));
@@ -38,6 +42,9 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
                       "Former members that may hold data that the members lack.",
                       kept_counts[disposal], {{"reason", name}});
   }
+  metrics.add_counter("server_purged_kept_copies_total",
+                      "Kept copies with writes that the members lacked, which a purge has deleted.",
+                      node.get_replicas().get_purged_copy_count());
   metrics.add_gauge("server_cached_copies",
                     "Outdated copies in free space, which a later copy can continue.",
                     node.get_replicas().get_cached_ids().size());

@@ -148,12 +148,24 @@ void PlacementSession::send_report(std::uint64_t number) {
   }
 }
 
+pb::KeptCopyReport::Content PlacementSession::classify_kept_copy(const Replica& replica) const {
+  const Disposal disposal = replica.decide_release();
+  if (disposal >= Disposal::kKeepLaterWrites) {
+    return replicas_.reuses_kept_copies() ? pb::KeptCopyReport::WRITES
+                                          : pb::KeptCopyReport::BLOCKING;
+  }
+  return disposal == Disposal::kKeepMissingBlocks || replica.get_record().may_hold_missing_blocks()
+             ? pb::KeptCopyReport::BLOCKS
+             : pb::KeptCopyReport::RELEASABLE;
+}
+
 std::vector<PlacementSession::InventoryKey> PlacementSession::list_inventory_keys() const {
   std::vector<InventoryKey> keys;
   for (const auto& [id, replica] : replicas_.get_replicas()) {
     if (replicas_.has_no_known_loss(replica))
       keys.emplace_back(id, replica.get_epoch(), replica.get_stored().size);
     if (replica.is_cached()) keys.emplace_back(id, Epoch(), 0);
+    if (replica.is_former_member()) keys.emplace_back(id, Epoch(), 1 + classify_kept_copy(replica));
   }
   return keys;
 }
@@ -170,6 +182,13 @@ bool PlacementSession::is_inventory_due(Time now) const {
 void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
   pb::Inventory& inventory = *report.mutable_inventory();
   for (auto& [id, replica] : replicas_.get_replicas()) {
+    if (replica.is_former_member()) {
+      pb::KeptCopyReport& copy = *inventory.add_kept_copies();
+      copy.set_volume_id(id);
+      copy.set_size_bytes(replica.get_stored().size);
+      copy.set_stored_bytes(store_.get_stored_bytes(id));
+      copy.set_content(classify_kept_copy(replica));
+    }
     if (!replicas_.has_no_known_loss(replica)) continue;
     *inventory.add_replicas() = describe_replica(replica, now);
     replica.get_load().write_count = 0;

@@ -55,6 +55,7 @@ class PlacementSession {
   void update_member_size(PairId id, const Replica* replica);
   void report_degraded_list();
   void send_report(std::uint64_t number);
+  [[nodiscard]] pb::KeptCopyReport::Content classify_kept_copy(const Replica& replica) const;
   [[nodiscard]] std::vector<InventoryKey> list_inventory_keys() const;
   [[nodiscard]] bool is_inventory_due(Time now) const;
   void add_inventory(pb::NodeReport& report, Time now);

@@ -13,6 +13,7 @@
 #include "io/wait_for_value.h"
 #include "protocol/segment_layout.h"
 #include "replication/replica.h"
+#include "replication/set_aside_copies.h"
 #include "storage/device/shard_disk.h"
 #include "storage/store.h"
 
@@ -62,6 +63,7 @@ Status copy_data(EventLoop& loop, Store& store, PairId pair_id, const FileDescri
 
 std::string find_outdated_reason(const Store& store, const pb::ReplicaRecord& record,
                                  PairId pair_id) {
+  if (record.is_set_aside()) return "it was set aside, and the volume has moved on";
   if (record.is_candidate()) return "it is a copy that is not known to have become a member";
   if (!names_member(record.config(), store.get_node_id())) {
     return "it is a former member, and the volume has moved on";
@@ -89,6 +91,7 @@ struct OpenedShard {
   std::unique_ptr<Disk> disk;
   std::vector<std::string> losses;
   std::unique_ptr<Store> store;
+  PairId store_id;
 };
 
 bool is_complete_copy(const pb::ReplicaRecord& record) {
@@ -100,12 +103,32 @@ Epoch get_data_epoch(const Store& store, const pb::ReplicaRecord& record) {
       record, record.is_candidate() || names_member(record.config(), store.get_node_id()));
 }
 
+Sequence get_last_sequence(const StoredReplica& replica, const pb::ReplicaRecord& record) {
+  return record.is_set_aside() ? Sequence(record.kept_blocks().last_sequence())
+                               : replica.last_sequence;
+}
+
+// The id under which the store has the pair's replica, or its copy that is set aside.
+std::optional<PairId> find_store_id(Runtime& runtime, Store& store, PairId pair_id,
+                                    bool is_set_aside) {
+  if (!is_set_aside) return store.find_replica(pair_id) ? std::optional(pair_id) : std::nullopt;
+  SetAsideCopies copies(runtime, store);
+  for (const PairId id : store.list_replicas()) {
+    pb::ReplicaRecord record;
+    if (record.ParseFromString(store.find_replica(id)->metadata) && record.is_set_aside())
+      copies.load_replica(id, record);
+  }
+  const SetAsideCopies::Copy* copy = copies.find_copy(pair_id);
+  return copy != nullptr ? std::optional(copy->store_id) : std::nullopt;
+}
+
 // The newest complete copy has the highest rank.
 std::tuple<bool, Epoch, Sequence> rank_copy(const Store& store, PairId pair_id) {
   const StoredReplica& replica = *store.find_replica(pair_id);
   pb::ReplicaRecord record;
   if (!record.ParseFromString(replica.metadata)) return {};
-  return {is_complete_copy(record), get_data_epoch(store, record), replica.last_sequence};
+  return {is_complete_copy(record), get_data_epoch(store, record),
+          get_last_sequence(replica, record)};
 }
 
 Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
@@ -128,7 +151,7 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
   ExportSummary summary{.size = std::min(replica.size, record.config().size_bytes()),
                         .stored_bytes = store.get_stored_bytes(pair_id),
                         .epoch = get_data_epoch(store, record),
-                        .last_sequence = replica.last_sequence,
+                        .last_sequence = get_last_sequence(replica, record),
                         .outdated_reason = find_outdated_reason(store, record, pair_id)};
 
   const FileDescriptor output(
@@ -145,12 +168,13 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
 
 Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, PairId pair_id,
                                      const std::filesystem::path& output_path,
-                                     std::optional<std::uint64_t> segment_index) {
+                                     std::optional<std::uint64_t> segment_index,
+                                     bool is_set_aside) {
   BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = disk_path}));
   BULKHEAD_ASSIGN_OR_RETURN(regions, read_shard_regions(*file));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
-  Status error = make_error(StatusCode::kNotFound, "{} has no replica of volume {}",
-                            disk_path.string(), format_volume_id(pair_id));
+  Status error = make_error(StatusCode::kNotFound, "{} has no {} of volume {}", disk_path.string(),
+                            is_set_aside ? "set-aside copy" : "replica", format_volume_id(pair_id));
   // Several shards may hold a copy, such as a member and a former member.
   std::unique_ptr<OpenedShard> newest;
   for (std::size_t index = 0; index < regions.size(); ++index) {
@@ -163,9 +187,11 @@ Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, Pai
     // Another shard may hold the replica, so an error counts only if none does.
     if (!store.ok()) {
       error = store.status();
-    } else if ((*store)->find_replica(pair_id) != nullptr) {
+    } else if (const auto store_id = find_store_id(*loop, **store, pair_id, is_set_aside)) {
       shard->store = *std::move(store);
-      if (!newest || rank_copy(*shard->store, pair_id) > rank_copy(*newest->store, pair_id)) {
+      shard->store_id = *store_id;
+      if (!newest ||
+          rank_copy(*shard->store, *store_id) > rank_copy(*newest->store, newest->store_id)) {
         newest = std::move(shard);
       }
     } else if (!shard->losses.empty()) {
@@ -175,7 +201,7 @@ Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, Pai
     }
   }
   if (!newest) return error;
-  auto summary = write_image(*loop, *newest->store, pair_id, output_path, segment_index);
+  auto summary = write_image(*loop, *newest->store, newest->store_id, output_path, segment_index);
   if (summary.ok()) summary->metadata_losses = newest->losses;
   return summary;
 }

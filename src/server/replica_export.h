@@ -29,8 +29,10 @@ struct ExportSummary {
 // Writes a replica on a stopped server's disk to a new sparse raw image, without changing the
 // disk. Refuses an existing `output_path` and an incomplete copy. `segment_index` must be given
 // exactly if the pair is a segment, so that nobody takes its image for the volume's. Blocks.
+// With `is_set_aside`, it takes the newest copy that a server has set aside instead.
 Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, PairId pair_id,
                                      const std::filesystem::path& output_path,
-                                     std::optional<std::uint64_t> segment_index = {});
+                                     std::optional<std::uint64_t> segment_index = {},
+                                     bool is_set_aside = false);
 
 }  // namespace bulkhead

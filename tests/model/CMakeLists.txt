@@ -43,6 +43,8 @@ add_model_controls(relay BUGS ACCEPT_DELAYED_SYNC STALE_SYNC_ID EVICT_ON_OPEN KE
 add_model_test(history damaged_log holds)
 add_model_test(history old_disk holds HAS_OLD_DISK=1)
 add_model_controls(history BUGS TRUST_DAMAGED_LOG)
+add_model_test(history last_resort holds HAS_OLD_DISK=1 HAS_LAST_RESORT=1)
+add_model_controls(history MACROS HAS_OLD_DISK=1 HAS_LAST_RESORT=1 BUGS OVERWRITE_LAST_RESORT)
 add_model_test(history stored_witnesses holds HAS_OLD_DISK=1 HAS_STOPS=1)
 add_model_controls(history MACROS HAS_OLD_DISK=1 HAS_STOPS=1 BUGS
                    SERVE_WITHOUT_WITNESS RECORD_STOP_WITHOUT_PROOF IGNORE_REGISTRATION)

@@ -3,9 +3,6 @@
 namespace bulkhead::sim {
 namespace {
 
-// Exceeds the rest of a leader's term, a grant issued at its end, and the budget's window of 1 s.
-constexpr Duration kOverratedTermLimit = std::chrono::seconds(6);
-
 void pause_process(FaultContext& context, Host& target) {
   if (target.get_process() == nullptr) return;
   target.get_process()->pause();
@@ -23,16 +20,8 @@ void pause_agent(FaultContext& context, Host& /*target*/) {
 // The host is a paused virtual machine, whose monotonic clock does not count the pause.
 void freeze_process(FaultContext& context, Host& target) {
   if (target.get_process() == nullptr || context.zone.get_options().trusts_lease_clock) return;
-  // The holder of a lease or grant then overrates its term. What it answers must still be right.
-  const std::vector<std::string> checks{"two_primaries", "budget_exceeded", "budget_overcommitted"};
-  Verdict& verdict = context.workload.verdict;
-  verdict.suspend_checks(checks);
   target.get_process()->freeze();
-  target.get_process()->pause();
-  context.undo_later([&world = context.world, &verdict, &target, checks] {
-    if (target.get_process() != nullptr) target.get_process()->resume();
-    world.schedule(kOverratedTermLimit, [&verdict, checks] { verdict.resume_checks(checks); });
-  });
+  pause_process(context, target);
 }
 
 }  // namespace

@@ -5,7 +5,7 @@ import { LISTING_LIMIT } from "./feed.js";
 import { formatBytes, formatCount, formatIdentifier, formatRate, formatSeconds, formatTime } from "./format.js";
 
 // A copy that waits for one of these does not start by itself.
-const BLOCKING_REASONS = ["paused", "zero_budget", "no_space", "no_target", "space_reserved", "spread_group"];
+const BLOCKING_REASONS = ["paused", "zero_budget", "no_space", "no_target", "kept_copy", "space_reserved", "spread_group"];
 
 // A volume's own `primary` and `mirror` are those of its first segment.
 export const findAffectedPair = (volume) =>

@@ -116,7 +116,7 @@ TEST_F(SilentUnrepairedMemberTest, FormerMemberRepairsItAfterTheLossOfTheSource)
 }
 
 TEST_F(SilentUnrepairedMemberTest, DiscardOfTheFormerMemberAdmitsTheCopy) {
-  servers[1].shard->get_node()->get_replicas().discard_former_member(find_replica(1)->get_id());
+  servers[1].shard->get_node()->get_replicas().discard_kept_copy(find_replica(1)->get_id());
   EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
 }
 

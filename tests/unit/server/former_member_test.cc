@@ -135,7 +135,7 @@ TEST_F(FormerMemberTest, LastCopyIsPromotedAndTheOldMembersDataIsKept) {
   grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);
   EXPECT_FALSE(wait_for_proposal(pb::Proposal::CUTOVER));
 
-  servers[2].shard->get_node()->get_replicas().discard_former_member(find_replica(2)->get_id());
+  servers[2].shard->get_node()->get_replicas().discard_kept_copy(find_replica(2)->get_id());
   replace_peer(1, 2);
   EXPECT_TRUE(write_value(successor, kWrittenBlock, 'c'));
 }

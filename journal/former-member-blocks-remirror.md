@@ -1,0 +1,34 @@
+# Writes waited for an operator when the only target was a former member
+
+**Found by** a tester of the documented limits and a tester of the core.
+
+**How it showed.** In a zone of three servers, a member failed while the third server kept a copy of the volume. Writes then waited without
+a bound if that copy had supplied a bad block or had a later write. After a cutover to a standby, they waited for the whole audit.
+
+**Cause.** A node had room for one replica of a volume, and a copy could only begin by releasing what was there.
+
+**Options.**
+
+1. Release it anyway, once the source has all of its blocks. That loses data with one failed disk: the source that had the bad block is lost
+   during the copy, and its silent peer returns with the error marker.
+2. Move the former member to another id in the store, where it goes on answering. The engine has no such operation. The repairer names holders
+   by node, and one node would be both the peer and a former member.
+3. Clone it in every case. A clone reserves the volume's size again, which a large volume does not find at 8% spare.
+4. Use one mechanism for each kind of content. Chosen.
+
+**Fix.** A former member whose *writes* the source has continues as a candidate that cannot be evicted. `KeptBlocks` records what the rule for
+a former member's blocks needs, and marks replace its list of uncommitted writes. An error marker does not replace a block that the former member could
+have supplied, so a source no longer clears a chunk that has a bad block. If the copy stops, the replica supplies blocks by the same record.
+
+A former member with writes that the members lack is cloned under a random id, and the copy starts on an empty replica. Nothing automatic
+needs those writes, so the clone only has to be listed, exported, discarded and purged.
+
+Servers list their former members in the inventory. Placement tries them last. It also counts their reservation as room, because a full server
+that held a former member had been no target even when it could be released.
+
+**Cost.** A replica cannot be promoted once a copy has begun on it, and a writer's late proof does not release a copy that is set aside.
+Setting a copy aside needs the volume's size and its stored bytes as free space. Without that, writes still wait, now with the reason `kept_copy`.
+A chunk with a bad block is sent whole, with its zeros. All of it needs feature level 3.
+
+**Tests.** `LastResortTargetTest` and `test_kept_copy_targets.py`. The model `history` has the setting aside, with the control
+`OVERWRITE_LAST_RESORT`. No model has bad blocks, which only the tests and the simulator cover.

@@ -1,0 +1,86 @@
+#include "replication/set_aside_copies.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/volume_id.h"
+#include "replication/replica_record.h"
+
+namespace bulkhead {
+namespace {
+
+// Exists only between two calls of the store, unless a crash separates them.
+constexpr SnapshotId kClonedHeadId(std::uint64_t{kOriginSnapshotId} - 1);
+
+auto get_age_key(const pb::ReplicaRecord& record, Sequence last_sequence) {
+  return std::tuple(record.history().history_id(), record.cutover_epoch(), last_sequence);
+}
+
+}  // namespace
+
+bool SetAsideCopies::load_replica(PairId store_id, const pb::ReplicaRecord& record) {
+  if (store_.find_snapshot({store_id, kClonedHeadId}) != nullptr)
+    store_.delete_snapshot({store_id, kClonedHeadId});
+  if (!record.is_set_aside()) return false;
+  const Sequence last_sequence(record.kept_blocks().last_sequence());
+  copies_.emplace(PairId(record.config().volume_id()), Copy{store_id, record, last_sequence});
+  return true;
+}
+
+std::uint64_t SetAsideCopies::compute_needed_bytes(const Replica& replica) const {
+  return round_up(replica.get_stored().size, kChunkSize) +
+         store_.get_stored_bytes(replica.get_id());
+}
+
+Status SetAsideCopies::add_copy(const Replica& replica) {
+  const PairId id = replica.get_id();
+  const StoredReplica& stored = replica.get_stored();
+  pb::ReplicaRecord record;
+  *record.mutable_config() = replica.get_config();
+  *record.mutable_history() = replica.get_history().get_list();
+  record.set_cutover_epoch(replica.get_record().cutover_epoch());
+  record.set_member_epoch(get_member_epoch(replica.get_record(), replica.is_member()));
+  record.mutable_kept_blocks()->set_last_sequence(stored.last_sequence);
+  record.set_is_stale(true);
+  record.set_is_set_aside(true);
+  // A crash has kept both the clone and the replica.
+  const auto [first, last] = copies_.equal_range(id);
+  if (std::any_of(first, last, [&](const auto& entry) {
+        return get_age_key(entry.second.record, entry.second.last_sequence) ==
+               get_age_key(record, stored.last_sequence);
+      })) {
+    return {};
+  }
+  PairId store_id;
+  while (store_id == 0 || store_.find_replica(store_id) != nullptr)
+    store_id = PairId(runtime_.get_random());
+  BULKHEAD_RETURN_IF_ERROR(store_.add_snapshot(
+      id, {.id = kClonedHeadId, .sequence = stored.last_sequence, .size = stored.size}));
+  Status status =
+      store_.clone_replica({id, kClonedHeadId}, store_id, stored.size, encode_record(record));
+  store_.delete_snapshot({id, kClonedHeadId});
+  if (!status.ok()) return status;
+  spdlog::warn("volume {}: setting aside the kept copy with last_sequence={} for a re-mirror",
+               format_volume_id(id), stored.last_sequence);
+  load_replica(store_id, record);
+  return {};
+}
+
+void SetAsideCopies::delete_copy(PairId id) {
+  const Copy* copy = find_copy(id);
+  BULKHEAD_CHECK(copy != nullptr, "pair {:016x}", id);
+  store_.delete_replica(copy->store_id);
+  std::erase_if(copies_, [&](const auto& entry) { return &entry.second == copy; });
+}
+
+const SetAsideCopies::Copy* SetAsideCopies::find_copy(PairId id) const {
+  const auto [first, last] = copies_.equal_range(id);
+  const auto newest = std::ranges::max_element(first, last, {}, [](const auto& entry) {
+    return get_age_key(entry.second.record, entry.second.last_sequence);
+  });
+  return newest != last ? &newest->second : nullptr;
+}
+
+}  // namespace bulkhead

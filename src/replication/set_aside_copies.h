@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "io/runtime.h"
+#include "replication/replica.h"
+
+namespace bulkhead {
+
+// The data of kept copies whose node has become the target of a re-mirror. Each is a clone in the
+// store under a random id. No service reads or changes it, and only an operator or the volume's
+// tombstone deletes it ("Copies that are set aside" in docs/former-members.md).
+class SetAsideCopies {
+ public:
+  struct Copy {
+    PairId store_id;
+    pb::ReplicaRecord record;
+    Sequence last_sequence;
+
+    [[nodiscard]] bool has_other_history() const {
+      return record.history().history_id() != record.config().history_id();
+    }
+  };
+  // By the id of their pair.
+  using Copies = std::multimap<PairId, Copy>;
+
+  SetAsideCopies(Runtime& runtime, Store& store) : runtime_(runtime), store_(store) {}
+
+  // Call for each replica in the store at a start. Returns whether it is such a copy.
+  bool load_replica(PairId store_id, const pb::ReplicaRecord& record);
+  // The free bytes that add_copy() and a new replica in the place of `replica` need.
+  [[nodiscard]] std::uint64_t compute_needed_bytes(const Replica& replica) const;
+  Status add_copy(const Replica& replica);
+  // Deletes the one that find_copy() returns.
+  void delete_copy(PairId id);
+
+  // The pair's newest one, or null.
+  [[nodiscard]] const Copy* find_copy(PairId id) const;
+  [[nodiscard]] const Copies& get_copies() const { return copies_; }
+
+ private:
+  Runtime& runtime_;
+  Store& store_;
+  Copies copies_;
+};
+
+}  // namespace bulkhead

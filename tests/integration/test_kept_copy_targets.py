@@ -1,0 +1,165 @@
+"""The only possible target of a re-mirror keeps a copy of the volume, or is its stale member."""
+
+import json
+import mmap
+
+from harness import KIB, MIB, connect_nbd, generate_data, poll_command, read_range, wait_until
+from harness import write_range
+from harness.metrics import read_metrics
+from harness.placement import disable_optional_copies
+from test_agent_upgrade import start_write
+from test_durability import copy_directory
+from test_kept_copies import BLOCK_SIZE, NEW_BLOCK, OLD_BLOCK, get_disk_path, list_kept_copies
+
+CHUNK = generate_data(256 * KIB, 3)  # A whole chunk skips the log, so the disk has it once.
+
+
+def keep_copies_on_all_other_servers(start_cluster, size_bytes):
+    """Promotes a former member, so that the two old members keep copies of another history."""
+    cluster = start_cluster(metrics=True, servers_per_zone=4, server_capacity="32MiB")
+    cluster.create_volume("db", size_bytes)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, OLD_BLOCK)
+    volume = cluster.wait_for_health("db")
+    former = volume["mirror"]
+    cluster.kill_processes(former)
+    write_range(handle, NEW_BLOCK)
+    volume = cluster.wait_for_health("db", excluded_server=former)
+    old_members = [volume["primary"], volume["mirror"]]
+    cluster.kill_processes(*old_members)
+    cluster.start_processes(former)
+    promotion = ("volume", "promote", "a/db", "--from", former, "--accept-data-loss")
+    wait_until(lambda: cluster.cli.try_run(*promotion).returncode == 0, "the copy is promoted", 60)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, NEW_BLOCK, BLOCK_SIZE)
+    cluster.start_processes(*old_members)
+    wait_until(lambda: list_kept_copies(cluster) == dict.fromkeys(old_members, "other_history"),
+               "the old members keep their copies", 60)
+    return cluster, cluster.wait_for_health("db")["mirror"], handle
+
+
+def test_former_member_that_supplied_a_bad_block_takes_the_re_mirror(start_cluster):
+    cluster = start_cluster(servers_per_zone=3, server_capacity="32MiB")
+    disable_optional_copies(cluster)
+    cluster.create_volume("db", MIB)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, CHUNK)
+    volume = cluster.wait_for_health("db")
+    source, former = volume["primary"], volume["mirror"]
+    cluster.kill_processes(former)
+    with get_disk_path(cluster, source).open("r+b") as disk, mmap.mmap(disk.fileno(), 0) as content:
+        offset = content.find(CHUNK[:4 * KIB])
+        assert offset >= 0
+        content[offset] ^= 1
+    write_range(handle, NEW_BLOCK, len(CHUNK))
+    volume = cluster.wait_for_health("db", excluded_server=former)
+    wait_until(lambda: cluster.get_volume("db")["bad_block_count"], "the block is marked", 60)
+    cluster.kill_processes(*{volume["primary"], volume["mirror"]} - {source})
+    cluster.start_processes(former)
+    assert read_range(handle, len(CHUNK)) == CHUNK
+    assert poll_command(handle, start_write(handle, NEW_BLOCK, len(CHUNK)), 10)
+    cluster.wait_for_health("db")
+    cluster.kill_processes(source)
+    assert read_range(handle, len(CHUNK)) == CHUNK
+
+
+def test_stale_replica_is_rebuilt_without_a_spare_server(start_cluster, tmp_path):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="32MiB")
+    volume = cluster.create_volume("db", 24 * MIB)
+    server = cluster.get_process(volume["mirror"])
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, b"old")
+    cluster.stop_processes(server.name)
+    copy_directory(server.data_directory, tmp_path / "backup")
+    cluster.start_processes(server.name)
+    for _ in range(3):  # A write commits its predecessors, which a rejoin then cannot deliver.
+        write_range(handle, b"new")
+    cluster.stop_processes(server.name)
+    copy_directory(tmp_path / "backup", server.data_directory)
+    cluster.start_processes(server.name)
+    assert read_range(handle, 3) == b"new"
+    assert poll_command(handle, start_write(handle, b"end", 3), 10)
+    cluster.wait_for_health("db")
+    cluster.kill_processes(volume["primary"])
+    assert read_range(handle, 6) == b"newend"
+
+
+def test_copy_of_another_history_is_set_aside_for_a_re_mirror(start_cluster, tmp_path):
+    cluster, mirror, handle = keep_copies_on_all_other_servers(start_cluster, MIB)
+    cluster.kill_processes(mirror)
+    assert poll_command(handle, start_write(handle, OLD_BLOCK, 0), 10)
+    volume = cluster.wait_for_health("db", excluded_server=mirror)
+    target = volume["mirror"]
+
+    def list_set_aside_servers():
+        copies = cluster.cli.run("volume", "explain", "a/db")["kept_copies"]
+        return [copy["server"] for copy in copies if copy["is_set_aside"]]
+
+    wait_until(lambda: list_set_aside_servers() == [target], "the copy is listed", 60)
+    assert read_metrics(cluster, target)['server_kept_copies{reason="other_history"}'] == 1
+    cluster.stop_processes(target)
+    cluster.cli.run("volume", "export", volume["id"], "--set-aside", "--disk",
+                    get_disk_path(cluster, target), "--output", tmp_path / "image")
+    assert (tmp_path / "image").read_bytes() == NEW_BLOCK.ljust(MIB, b"\0")
+
+    cluster.start_processes(target)
+    discard = ("volume", "discard-copy", "a/db", "--from", target, "--accept-data-loss")
+    wait_until(lambda: cluster.cli.try_run(*discard).returncode == 0, "the copy is discarded", 60)
+    assert target not in list_kept_copies(cluster)
+    assert read_range(handle, 2 * BLOCK_SIZE) == OLD_BLOCK + NEW_BLOCK
+
+
+def test_kept_copy_without_space_beside_it_is_forecast_and_explained(start_cluster):
+    cluster, mirror, handle = keep_copies_on_all_other_servers(start_cluster, 24 * MIB)
+
+    def get_forecast():
+        """Returns the result only if it covers the volume as a healthy and written one."""
+        write_range(handle, NEW_BLOCK)
+        result = cluster.cli.try_run("server", "check-stop", mirror, "--zone", "a", "--json")
+        forecast = json.loads(result.stdout or "{}")
+        return forecast.get("written_count") and not forecast["unavailable_count"] and result
+
+    assert wait_until(get_forecast, "the forecast has the volume", 60).returncode != 0
+    cluster.kill_processes(mirror)
+    cookie = start_write(handle, NEW_BLOCK, 0)
+
+    def get_wait_reason():
+        return (cluster.cli.run("volume", "explain", "a/db")["recovery"] or {}).get("reason")
+
+    wait_until(lambda: get_wait_reason() == "kept_copy", "the wait is explained", 60)
+    cluster.cli.run("volume", "discard-copy", "a/db", "--from", min(list_kept_copies(cluster)),
+                    "--accept-data-loss")
+    assert poll_command(handle, cookie, 30)
+
+
+def test_purge_of_a_kept_copy_is_reported(start_cluster):
+    cluster, _, handle = keep_copies_on_all_other_servers(start_cluster, MIB)
+    servers = sorted(list_kept_copies(cluster))
+    handle.shutdown()
+    cluster.cli.run("volume", "detach", "a/db")
+    cluster.cli.run("volume", "delete", "a/db", "--purge")
+
+    def list_reported_servers():
+        events = cluster.cli.run("events", "--zone", "a")["events"]
+        return sorted(event["server"] for event in events if event["kind"] == "copy_purged")
+
+    wait_until(lambda: list_reported_servers() == servers, "both copies have an event", 60)
+    for server in servers:
+        assert read_metrics(cluster, server)["server_purged_kept_copies_total"] == 1
+
+
+def test_volume_with_a_kept_copy_is_not_purged_for_space(start_cluster):
+    cluster, _, handle = keep_copies_on_all_other_servers(start_cluster, 24 * MIB)
+    servers = list_kept_copies(cluster)
+    volume_id = cluster.get_volume("db")["id"]
+    handle.shutdown()
+    cluster.cli.run("volume", "detach", "a/db")
+    cluster.cli.run("volume", "delete", "a/db")
+    cluster.cli.run_failing("volume", "create", "new", "--zone", "a", "--size", 24 * MIB)
+    assert [volume["id"] for volume in cluster.cli.run("volume", "list-deleted")["volumes"]] == [
+        volume_id]
+    for server in servers:
+        cluster.cli.run("volume", "discard-copy", volume_id, "--from", server, "--accept-data-loss")
+    for name in ("new", "newer"):
+        cluster.create_volume(name, 24 * MIB)
+    assert cluster.cli.run("volume", "list-deleted")["volumes"] == []

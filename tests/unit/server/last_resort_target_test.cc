@@ -1,0 +1,230 @@
+// Re-mirrors onto a kept copy or a stale member ("Targets of last resort" in
+// docs/former-members.md).
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LastResortTargetTest : public testing::Test, public ScriptedZone {
+ protected:
+  static constexpr ByteRange kFirstBlock{0, kBlockSize};
+  static constexpr ByteRange kSecondBlock{kBlockSize, kBlockSize};
+
+  LastResortTargetTest() : ScriptedZone({.feature_level = FeatureLevel::kLevel3}) {}
+
+  void SetUp() override {
+    ASSERT_TRUE(write_value(writer_, kFirstBlock, 'a'));
+    world.run_for(10s);
+  }
+
+  ReplicaTable& get_table(std::size_t index) {
+    return servers.at(index).shard->get_node()->get_replicas();
+  }
+  void remirror(std::size_t source, std::size_t target) {
+    world.run_for(2s);
+    grant_copy(source, target, pb::CopyGrant::REMIRROR, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    servers.at(source).grants.clear_copies();
+    config.set_were_replicas_created(true);
+    commit_epoch(source, target, {source, target});
+    world.run_for(1s);
+    ASSERT_TRUE(find_replica(source)->is_paired());
+  }
+  // A copy at this rate does not finish within the test.
+  void begin_slow_copy(std::size_t source, std::size_t target) {
+    world.run_for(2s);
+    grant_copy(source, target, pb::CopyGrant::REMIRROR, 64 * kKiB);
+    ASSERT_TRUE(world.run_until([&] { return find_replica(target)->is_copy_target(); }, 10s));
+    world.run_for(2s);
+  }
+  // Node 1 has the only intact 'a'. Nodes 0 and 2 are the members, and node 2 is down.
+  void leave_last_block_on_former_member() {
+    kill_server(1);
+    corrupt_blocks(0, 'a');
+    remirror(0, 2);
+    ASSERT_TRUE(write_value(writer_, kSecondBlock, 'b'));
+    ASSERT_TRUE(write_value(writer_, {kChunkSize, 2 * kChunkSize}, 'c'));
+    world.run_for(1s);
+    kill_server(2);
+  }
+  // Both members die during the write 'b', which only node 1 has, and the client with them.
+  void strand_write_on_mirror() {
+    servers[0].medium->get_options().is_hung = true;
+    start_write(writer_, kFirstBlock, 'b');
+    world.run_for(50ms);
+    kill_server(1);
+    kill_server(0);
+    servers[0].medium->get_options().is_hung = false;
+    start_server(0);
+    remove_peer(0);
+    force_new_attachment({0});
+    world.run_for(1s);
+  }
+  void make_mirror_stale() {
+    const auto old_disk = servers[1].medium->get_image();
+    ASSERT_TRUE(write_value(writer_, kFirstBlock, 'b'));
+    ASSERT_TRUE(write_value(writer_, {kChunkSize, 2 * kChunkSize}, 'c'));
+    world.run_for(1s);
+    kill_server(1);
+    servers[1].medium->restore(old_disk);
+    start_server(1);
+    world.run_for(2s);
+    ASSERT_EQ(find_replica(1)->get_integrity(), Integrity::kStale);
+  }
+  std::optional<char> read_set_aside_block(std::size_t index) {
+    const SetAsideCopies::Copy* copy = get_table(index).get_set_aside_copies().find_copy(kVolumeId);
+    if (copy == nullptr) return std::nullopt;
+    auto value = std::make_shared<std::optional<char>>();
+    servers.at(index).shard->get_store()->read(
+        copy->store_id, kFirstBlock,
+        [value](const ReadResult& content) { *value = content.data.as_string_view().front(); });
+    world.run_for(1s);
+    return *value;
+  }
+
+  AttachedVolume& writer_ = open_client();
+};
+
+TEST_F(LastResortTargetTest, FormerMemberThatHasSuppliedABlockTakesTheCopy) {
+  leave_last_block_on_former_member();
+  start_server(1);
+  ASSERT_EQ(read_value(writer_, kFirstBlock), 'a');
+  remirror(0, 1);
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'd'));
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
+}
+
+// Only a pair can take a block that may differ by an unacknowledged write.
+TEST_F(LastResortTargetTest, ErrorMarkerDoesNotReplaceAnUndecidedBlock) {
+  strand_write(writer_, kFirstBlock, 'b');
+  world.run_for(1s);
+  kill_server(0);
+  world.get_fabric().reset_connections(get_host(1));
+  world.get_fabric().heal();
+  commit_epoch(1, 0, {1});
+  force_new_attachment({1});
+  world.run_for(10s);
+  corrupt_blocks(1, 'a');
+  remirror(1, 2);
+  kill_server(2);
+  start_server(0);
+  world.run_for(5s);
+  ASSERT_EQ(find_replica(0)->decide_release(), Disposal::kKeepMissingBlocks);
+  remirror(1, 0);
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'b');
+}
+
+TEST_F(LastResortTargetTest, InterruptedCopySuppliesItsBlockToTheOtherMember) {
+  leave_last_block_on_former_member();
+  start_server(1);
+  begin_slow_copy(0, 1);
+  kill_server(0);
+  kill_server(1);
+  start_server(1);
+  start_server(2);
+  commit_epoch(2, 0, {});
+  world.run_for(1s);
+  publish_config({1, 2});
+  remove_peer(2);
+  world.run_for(30s);
+  ASSERT_TRUE(find_replica(1)->is_former_member());
+  remirror(2, 3);
+  EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
+  EXPECT_EQ(read_value(writer_, kSecondBlock), 'b');
+  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+}
+
+TEST_F(LastResortTargetTest, CopyWithLaterWritesIsSetAsideUntilItIsDiscarded) {
+  strand_write_on_mirror();
+  remirror(0, 2);
+  kill_server(2);
+  start_server(1);
+  remirror(0, 1);
+  AttachedVolume& successor = open_client();
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_value(successor, kFirstBlock), 'a');
+  ASSERT_TRUE(write_value(successor, kFirstBlock, 'c'));
+  kill_server(1);
+  start_server(1);
+  world.run_for(2s);
+  EXPECT_EQ(read_set_aside_block(1), 'b');
+
+  get_table(1).discard_kept_copy(kVolumeId);
+  world.run_for(1s);
+  EXPECT_EQ(get_table(1).compute_reserved_bytes(), kVolumeSize);
+  EXPECT_EQ(read_value(successor, kFirstBlock), 'c');
+}
+
+TEST_F(LastResortTargetTest, CopyThatIsSetAsideOutlivesTheReplicaButNotTheVolume) {
+  strand_write_on_mirror();
+  remirror(0, 2);
+  kill_server(2);
+  start_server(1);
+  remirror(0, 1);
+  kill_server(1);
+  remirror(0, 3);
+  start_server(1);
+  world.run_for(5s);
+  get_table(1).evict_candidate(kVolumeId);
+  ASSERT_EQ(find_replica(1), nullptr);
+  EXPECT_EQ(read_set_aside_block(1), 'b');
+  config.set_is_deleted(true);
+  commit_epoch(0, 3, {0, 3});
+  EXPECT_TRUE(world.run_until([&] { return get_table(1).compute_reserved_bytes() == 0; }, 60s));
+  EXPECT_EQ(get_table(1).get_purged_copy_count(), 1);
+}
+
+TEST_F(LastResortTargetTest, StaleMemberIsRebuiltInPlace) {
+  make_mirror_stale();
+  remirror(0, 1);
+  EXPECT_EQ(read_set_aside_block(1), std::nullopt);
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'd'));
+  kill_server(0);
+  commit_epoch(1, 0, {1});
+  EXPECT_EQ(read_value(writer_, kFirstBlock), 'b');
+}
+
+TEST_F(LastResortTargetTest, PartlyRebuiltMemberStaysStaleInLaterEpochs) {
+  make_mirror_stale();
+  begin_slow_copy(0, 1);
+  commit_epoch(0, 1, {0, 1});
+  kill_server(1);
+  start_server(1);
+  world.run_for(2s);
+  EXPECT_EQ(find_replica(1)->get_integrity(), Integrity::kStale);
+  EXPECT_FALSE(find_replica(0)->is_paired());
+  remirror(0, 1);
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_value(writer_, {kChunkSize, 2 * kChunkSize}), 'c');
+}
+
+TEST_F(LastResortTargetTest, RebuiltMemberOutlivesASourceThatDiesBeforeTheCutover) {
+  make_mirror_stale();
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  kill_server(0);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::UNSEAL));
+  commit_epoch(1, 0, {1});
+  EXPECT_EQ(read_value(writer_, kFirstBlock), 'b');
+}
+
+TEST_F(LastResortTargetTest, StaleMemberOfAnotherHistoryIsSetAsideFirst) {
+  strand_write_on_mirror();
+  config.set_history_id(config.epoch() + 1);
+  force_new_attachment({});
+  commit_epoch(0, 1, {0});
+  start_server(1);
+  remirror(0, 1);
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
+  EXPECT_EQ(read_set_aside_block(1), 'b');
+}
+
+}  // namespace
+}  // namespace bulkhead
