@@ -57,9 +57,12 @@ void CatchUp::start_sending(Replica& replica, Sequence peer_sequence) {
                  "pair {:016x}: peer_sequence={} last_sequence={}", replica.get_id(), peer_sequence,
                  stored.last_sequence);
   const auto running = jobs_.find(replica.get_id());
-  if (running != jobs_.end() && find_next_write(replica.get_id(), running->second) != nullptr)
-    return;
   const pb::Member& peer = replica.get_peer();
+  if (running != jobs_.end() && find_next_write(replica.get_id(), running->second) != nullptr) {
+    // The peer's recovery address may have changed.
+    if (!running->second.link->is_relay()) running->second.link = links_.acquire_link(peer);
+    return;
+  }
   jobs_.erase(replica.get_id());
   Job& job = jobs_[replica.get_id()];
   job.epoch = replica.get_epoch();
