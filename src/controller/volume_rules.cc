@@ -341,6 +341,17 @@ void remember_request(pb::VolumeRecord& record, const pb::ControllerRequest& req
   applied.set_attachment_number(record.attachment_number());
 }
 
+// The latest key of each kind has the name, because it outlasts the others that were sent with it.
+void remember_released_name(pb::VolumeRecord& record, const std::string& name) {
+  auto& entries = *record.mutable_applied_requests();
+  for (const bool is_generated : {false, true}) {
+    const auto latest = std::ranges::find(entries.rbegin(), entries.rend(), is_generated,
+                                          &pb::AppliedRequest::is_key_generated);
+    if (latest != entries.rend() && latest->released_name().empty())
+      latest->set_released_name(name);
+  }
+}
+
 Status check_same_body(const pb::VolumeRecord& record, const pb::ControllerRequest& request) {
   const auto* applied = find_applied_request(record, compute_request_fingerprint(request));
   if (applied == nullptr || applied->body_digest() == compute_body_digest(request)) return {};
@@ -497,7 +508,7 @@ Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& curr
   remember_request(record, request);
   if (!request.idempotency_key().empty() &&
       (record.is_deleted() || record.name() != current.name())) {
-    record.mutable_applied_requests()->rbegin()->set_released_name(current.name());
+    remember_released_name(record, current.name());
   }
   return record;
 }

@@ -117,6 +117,22 @@ TEST_F(RequestOrderTest, GeneratedKeysDisplaceNoKeyOfACaller) {
   EXPECT_EQ(record.applied_requests_size(), kRememberedRequestCount + 1);
 }
 
+TEST_F(RequestOrderTest, CallersKeyFindsItsVolumeAfterARenameWithAGeneratedKey) {
+  constexpr char kDetach[] =
+      "idempotency_key: 'caller' volume {name: 'v'} detach_volume {is_forced: true}";
+  call_for_volume(kDetach);
+  for (int index = 0; index <= kRememberedRequestCount; ++index) {
+    call_for_volume(
+        fmt::format("idempotency_key: '{}' is_key_generated: true volume {{name: '{}'}} "
+                    "update_volume {{name: 'w'}}",
+                    index, index == 0 ? "v" : "w"));
+  }
+  create_volume("v");
+  call_for_volume("volume {name: 'v'} attach_volume {host: 'h'}");
+  EXPECT_EQ(call_for_volume(kDetach).name(), "w");
+  EXPECT_TRUE(get_volume("v").is_attached());
+}
+
 TEST_F(RequestOrderTest, DetachWithoutEffectVoidsAnAttachInTransit) {
   const std::uint64_t revision = get_volume("v").revision();
   EXPECT_FALSE(is_outdated(revision, "detach_volume {host: 'h'}"));
