@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "controller/etcd_keys.h"
-#include "tests/unit/controller/test_zone.h"
+#include "protocol/error.h"
+#include "tests/unit/controller/snapshot_zone.h"
 
 namespace bulkhead {
 namespace {
@@ -76,6 +78,40 @@ TEST_F(FeatureLevelTest, RisesOnlyWhenEveryProgramSupportsIt) {
   EXPECT_THAT(get_zone_status().notices(), testing::IsEmpty());
   EXPECT_EQ(get_node(NodeId(1)).feature_level, to_number(kNewestFeatureLevel));
   EXPECT_EQ(get_node(NodeId(1)).mark.incarnation(), incarnation);
+}
+
+TEST_F(FeatureLevelTest, ChangeWaitsForBothMembersWhileServersStoreNoHints) {
+  start_at_level_1();
+  create_volume("v");
+  for (const char* request : {"idempotency_key: 'a' volume {name: 'v'} attach_volume {host: 'h'}",
+                              "idempotency_key: 'b' volume {name: 'v'} detach_volume {host: 'h'}",
+                              "idempotency_key: 'c' volume {name: 'v'} delete_volume {}"}) {
+    get_node(NodeId(2)).process.pause();
+    EXPECT_EQ(get_reason(call(request).status()), pb::Error::OPERATION_PENDING) << request;
+    get_node(NodeId(2)).process.resume();
+    world_.run_for(5s);
+    EXPECT_EQ(call(request).status(), Status()) << request;
+  }
+}
+
+// A known issue: below feature level 3, servers store no summary of the snapshots.
+TEST_F(SnapshotZoneTest, DeletionOfASnapshotOutlivesEtcdAtLevel2) {
+  get_node(NodeId(4)).description.set_supported_feature_level(2);
+  std::vector<Etcd::Entry> entries = read_all_keys();
+  std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("2");
+  for (FakeNode& node : nodes_) node.feature_level = 2;
+  roll_back_etcd(entries);
+  world_.run_for(10s);
+  const VolumeId id = create_volume("v");
+  for (const std::uint64_t node_id : {1, 2}) hold_snapshot(node_id, id);
+  world_.run_for(1s);
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  ASSERT_EQ(get_code("volume {name: 'v'} change_snapshot {action: DELETE name: 's'}"),
+            StatusCode::kOk);
+  reports_.clear();
+  lose_etcd(backup);
+  ASSERT_EQ(get_zone_status().feature_level(), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_record(id).snapshots().entries().empty()), "entries");
 }
 
 TEST_F(FeatureLevelTest, RestoreOfAnOlderBackupDoesNotLowerIt) {

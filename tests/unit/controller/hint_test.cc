@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "controller/etcd_keys.h"
 #include "protocol/error.h"
@@ -57,6 +58,14 @@ class HintTest : public ZoneTest {
     world_.run_for(5s);
     EXPECT_THAT(get_node(absent_id).configs, testing::IsEmpty());
     EXPECT_EQ(count_hints(), 0);
+  }
+  void replace_disks_of_members() {
+    world_.run_for(1s);
+    for (const NodeId id : {NodeId(1), NodeId(2)}) {
+      get_node(id).process.crash();
+      nodes_.emplace_back(world_, NodeId(id + 4), fmt::format("server-{}", id));
+    }
+    world_.run_for(5s);
   }
   std::size_t count_hints() {
     std::size_t count = 0;
@@ -278,15 +287,22 @@ TEST_F(HintTest, PurgeOutlivesEtcdAndTheServersLatestTombstones) {
 TEST_F(HintTest, PurgeOutlivesEtcdAndTheDisksOfBothMembers) {
   const std::vector<Etcd::Entry> backup = read_all_keys();
   call_for_volume(kPurge);
-  world_.run_for(1s);
-  for (const NodeId id : {NodeId(1), NodeId(2)}) {
-    get_node(id).process.crash();
-    nodes_.emplace_back(world_, NodeId(id + 4), fmt::format("server-{}", id));
-  }
-  world_.run_for(5s);
+  replace_disks_of_members();
   lose_etcd(backup);
   EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound);
+}
+
+// A known issue: the zone's disks are the same as if the volume had lost both replicas.
+TEST_F(HintTest, DisplacedPurgeOutlivesEtcdAndTheDisksOfBothMembers) {
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  call_for_volume(kPurge);
+  replace_disks_of_members();
+  for (FakeNode& node : nodes_) node.deleted_volume_ids.clear();
+  lose_etcd(backup);
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound), "get_volume");
 }
 
 TEST_F(HintTest, AnotherServerTakesTheHintOfAHolderThatStops) {
