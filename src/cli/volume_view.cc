@@ -264,6 +264,13 @@ std::string format_explanation(const json& explanation) {
         "fail.\n",
         bad_blocks);
   }
+  for (const json& server : explanation.value("absent_former_members", json::array())) {
+    text += fmt::format(
+        "{0} is down, and may hold the last copy of a bad block as a former member. Reads of such\n"
+        "a block wait for it, so start it. If it is lost for good, they fail within 10 minutes "
+        "of:\n  bulkhead server remove {0} --force\n",
+        server.get<std::string>());
+  }
   if (volume.value("client_wait_seconds", 0.0) > 0) {
     text += fmt::format("Its client has waited {}.\n",
                         format_seconds_field(volume, "client_wait_seconds"));

@@ -7,6 +7,7 @@
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
 #include "controller/event_recording.h"
+#include "controller/removed_members.h"
 #include "controller/volume_policy.h"
 
 namespace bulkhead {
@@ -249,6 +250,7 @@ void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId sourc
       removed_id != candidate_id) {
     record.set_retained_node_id(removed_id);
   }
+  record_removed_member(zone_, removed_id, record);
   const pb::Event event =
       make_replacement_event(zone_, pb::Event::COPY, current, candidate_id, removed_id);
   commit_next_epoch(std::move(record), [this, event] {

@@ -6,6 +6,7 @@
 #include "common/volume_id.h"
 #include "controller/event_recording.h"
 #include "controller/promotion_rules.h"
+#include "controller/removed_members.h"
 #include "controller/segment_rules.h"
 #include "controller/volume_policy.h"
 #include "controller/volume_rules.h"
@@ -96,6 +97,7 @@ void add_kept_copies(const ZoneState& zone, VolumeId id, pb::Volume& volume) {
       *status.mutable_copy() = copy->second;
     }
   }
+  add_absent_former_members(zone, id, end_id, volume);
   const auto get_age_key = [](const pb::KeptCopyStatus* status) {
     const pb::KeptCopy& copy = status->copy();
     return std::tuple(copy.history_id(), copy.cutover_epoch(), copy.last_sequence());

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "controller/removed_members.h"
 #include "controller/snapshot_rules.h"
 #include "tests/unit/controller/test_zone.h"
 
@@ -44,6 +45,26 @@ TEST_F(KeptCopiesTest, ListsTheNewestCopyFirst) {
       call_for_volume("volume {name: 'v'} get_volume {includes_kept_copies: true}");
   ASSERT_EQ(volume.kept_copies_size(), 2);
   EXPECT_EQ(volume.kept_copies(0).server_name(), "server-4");
+}
+
+TEST_F(KeptCopiesTest, RemovedMemberMayHoldACopyWhileItIsAwayOrReportsOne) {
+  const auto list_holder_ids = [this] {
+    const ZoneState& zone = get_leader().controller.get_term()->get_zone();
+    return list_possible_holder_ids(zone, *zone.volumes.find(id_));
+  };
+  get_node(NodeId(1)).propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
+  world_.run_for(1s);
+  EXPECT_THAT(list_holder_ids(), testing::IsEmpty());
+  keep_copy(NodeId(2), id_, 7);
+  EXPECT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(2)));
+  crash_nodes({2});
+  get_node(NodeId(1)).propose(pb::Proposal::CUTOVER, id_, Epoch(2), NodeId(4));
+  world_.run_for(1s);
+  replace_leader();
+  world_.run_for(5s);
+  EXPECT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(2)));
+  force_removal(NodeId(2));
+  EXPECT_THAT(list_holder_ids(), testing::IsEmpty());
 }
 
 TEST_F(KeptCopiesTest, PromotionStartsANewHistoryAndEndsTheAttachment) {
