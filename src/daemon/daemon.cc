@@ -5,6 +5,7 @@
 #include <sys/signalfd.h>
 
 #include <csignal>
+#include <cstdlib>
 
 #include "common/descriptor_limit.h"
 #include "common/volume_id.h"
@@ -57,6 +58,12 @@ Daemon::~Daemon() {
 void Daemon::run(Callback on_stop) {
   on_stop_ = std::move(on_stop);
   main_.loop->run();
+}
+
+void Daemon::exit_immediately(std::string_view cause) const {
+  spdlog::error("{}", cause);
+  if (log_writer_) log_writer_->flush();
+  std::_Exit(EXIT_FAILURE);
 }
 
 Result<IoContext> Daemon::create_io_context() const {

@@ -42,6 +42,8 @@ class Daemon {
   // get_loop().stop(); without `on_stop`, or on a second signal, the loop stops at once. SIGHUP
   // reloads the TLS files.
   void run(Callback on_stop = {});
+  // Logs `cause` and exits with a failure, without joining any thread. Thread-safe.
+  [[noreturn]] void exit_immediately(std::string_view cause) const;
 
   // For an additional thread, which calls loop->run().
   [[nodiscard]] Result<IoContext> create_io_context() const;
