@@ -8,6 +8,8 @@
 namespace bulkhead {
 namespace {
 
+constexpr Duration kListenRetryInterval = std::chrono::milliseconds(250);
+
 using WeakThreadList = std::vector<std::weak_ptr<const ConnectionThread>>;
 
 // Binds its port exclusively at first, so that a second process with the same address fails to
@@ -59,13 +61,21 @@ class ThreadedListener final : public Listener {
     }
     spdlog::info("starting {} network threads for {}", threads.size(), shared_options_.address);
     threads_ = std::move(threads);
-    network_threads_.insert(network_threads_.end(), threads_.begin(), threads_.end());
     listener_.reset();
-    for (const auto& thread : threads_) {
-      const Status status = thread->start_listening(
+    start_listening();
+  }
+
+  // The process may lack descriptors or memory for a while. Its connections stay open meanwhile.
+  void start_listening() {
+    for (; listening_count_ < threads_.size(); ++listening_count_) {
+      const Status status = threads_[listening_count_]->start_listening(
           shared_options_, encryption_,
           [on_accept = on_accept_](auto connection) { (*on_accept)(std::move(connection)); });
-      BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+      if (!status.ok()) {
+        spdlog::error("a network thread will try again to listen: {}", get_message(status));
+        return start_timer_.start(kListenRetryInterval, [this] { start_listening(); });
+      }
+      network_threads_.push_back(threads_[listening_count_]);
     }
   }
 
@@ -75,8 +85,9 @@ class ThreadedListener final : public Listener {
   WeakThreadList& network_threads_;
   const std::shared_ptr<Network::AcceptCallback> on_accept_;
   StreamListenOptions shared_options_;
-  std::unique_ptr<StreamListener> listener_;  // Null once the threads listen.
+  std::unique_ptr<StreamListener> listener_;  // Null once the threads exist.
   std::vector<std::shared_ptr<ConnectionThread>> threads_;
+  std::size_t listening_count_ = 0;  // The first of `threads_`.
   Timer start_timer_;
 };
 

@@ -1,6 +1,7 @@
 #include "io/threaded_network.h"
 
 #include <google/protobuf/wrappers.pb.h>
+#include <sys/resource.h>
 
 #include <deque>
 #include <thread>
@@ -83,6 +84,37 @@ TEST_F(ThreadedNetworkTest, DeliversFramesInOrderInBothDirections) {
   }
   EXPECT_EQ(servers_.back().connection->get_client_address(),
             clients_.back().connection->get_client_address());
+}
+
+// Each limit runs out at another step of the threads' start.
+TEST_F(ThreadedNetworkTest, AcceptsAgainAfterItsThreadsStartedWithoutDescriptors) {
+  rlimit normal_limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &normal_limit), 0);
+  for (rlim_t spare_count = 0; spare_count < 10; ++spare_count) {
+    const std::string address = find_free_address();
+    std::vector<std::unique_ptr<Connection>> accepted;
+    std::vector<FileDescriptor> fillers;
+    const auto listener = network_->listen(address, [&](std::unique_ptr<Connection> connection) {
+      accepted.push_back(std::move(connection));
+      if (accepted.size() > 1) return;
+      const rlimit low_limit{256, normal_limit.rlim_max};
+      ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+      while (fillers.emplace_back(::dup(STDERR_FILENO)).is_open()) {
+      }
+      fillers.resize(fillers.size() - 1 - spare_count);
+    });
+    const auto first = network_->connect({address, Role::kController, "a"});
+    ASSERT_TRUE(run_until([&] { return !accepted.empty(); }));
+    run_for(std::chrono::milliseconds(5));
+    fillers.clear();
+    ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &normal_limit), 0);
+    std::optional<Endpoint> second;
+    ASSERT_TRUE(run_until([&] {
+      if (!second || second->is_closed)
+        second.emplace(network_->connect({address, Role::kController, "a"}));
+      return accepted.size() > 1;
+    })) << spare_count;
+  }
 }
 
 TEST_F(ThreadedNetworkTest, CompletesAHandshakeWhileTheOwnerLoopDoesNotRun) {
