@@ -1,6 +1,5 @@
 #include "storage/engine/log_replayer.h"
 
-#include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
 #include <bit>
@@ -75,13 +74,9 @@ std::optional<std::vector<Record>> identify_records(std::string_view bytes, std:
 
 LogDamage derive_damage(const std::optional<std::vector<Record>>& records) {
   if (!records) return {.affects_all_replicas = true};
-  absl::btree_set<PairId> ids;
-  for (const Record& record : *records) {
-    // Nothing is acknowledged on the strength of a durable commit.
-    if (record.is_for_replica() && record.type != RecordType::kCommit) ids.insert(record.pair_id);
-  }
-  if (ids.size() > kMaxDamagedPairCount) return {.affects_all_replicas = true};
-  return {.pair_ids = {ids.begin(), ids.end()}};
+  LogDamage damage;
+  for (const Record& record : *records) add_affected_replica(damage, record);
+  return damage;
 }
 
 Status make_batch_error(std::uint64_t batch_number, std::string_view cause) {
@@ -92,7 +87,7 @@ Status make_batch_error(std::uint64_t batch_number, std::string_view cause) {
 
 Status LogReplayer::replay_log_area(std::uint64_t generation, std::string_view log_area,
                                     std::span<const std::uint64_t> unreadable_offsets) {
-  has_unreadable_block_ |= !unreadable_offsets.empty();
+  may_have_later_batch_ |= !unreadable_offsets.empty();
   state_.log_sectors.load_sectors({.generation = generation}, log_area);
   const LogPosition& end = state_.log_end;
   while (end.generation == generation) {
@@ -148,6 +143,8 @@ Status LogReplayer::check_for_later_batches(std::uint64_t generation, std::strin
   const LogPosition& end = state_.log_end;
   if (end.generation > generation || is_bug_injected("treat_corruption_as_torn_tail")) return {};
   for (std::uint64_t offset = 0; offset < log_area.size(); offset += kBlockSize) {
+    const auto trailer = decode_batch_trailer(log_area.substr(offset), state_.superblock.log_salt);
+    may_have_later_batch_ |= trailer && trailer->batch_number > end.batch_number;
     const auto header = decode_batch_header(log_area.substr(offset), state_.superblock.log_salt);
     if (!header || header->number == kErasedBatchNumber) continue;
     // The last valid batch may belong to the checkpoint, and so was not replayed.
@@ -195,11 +192,16 @@ bool LogReplayer::is_tail_header_damaged() const {
 Result<std::optional<LogPatch>> LogReplayer::finish_replay() {
   if (tail_block_.empty()) return std::nullopt;
   // An unreadable block may be the header of a batch that followed the damaged one.
-  if (!is_tail_torn_ && (tail_damage_ ? has_unreadable_block_ : is_tail_header_damaged())) {
+  if (!is_tail_torn_ && (tail_damage_ ? may_have_later_batch_ : is_tail_header_damaged())) {
     tail_damage_ = {.affects_all_replicas = true};
   }
   if (!is_tail_torn_ && !tail_damage_) return std::nullopt;
   const LogPosition position = state_.log_end;
+  if (tail_damage_ && tail_damage_->affects_all_replicas && !may_have_later_batch_) {
+    auto trailer = decode_batch_trailer(tail_block_.as_string_view(), state_.superblock.log_salt);
+    if (trailer && trailer->batch_number == position.batch_number)
+      tail_damage_ = {.pair_ids = std::move(trailer->pair_ids)};
+  }
   BULKHEAD_ASSIGN_OR_RETURN(
       head, tail_damage_ ? apply_damage_batch(*tail_damage_)
                          : encode_batch(state_.superblock.log_salt, kErasedBatchNumber, {}, 0));

@@ -43,7 +43,8 @@ class LogReplayer {
   Buffer tail_block_;  // The block after the last valid batch. Empty if the log is full.
   bool is_tail_torn_ = false;
   bool is_tail_unreadable_ = false;
-  bool has_unreadable_block_ = false;
+  // The log has an unreadable block, or the trailer of a batch after the invalid one.
+  bool may_have_later_batch_ = false;
   std::optional<LogDamage> tail_damage_;
 };
 

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "common/check.h"
-#include "storage/engine/record.h"
+#include "storage/engine/catalog.h"
 
 namespace bulkhead::storage {
 namespace {
@@ -19,6 +19,7 @@ constexpr std::uint64_t kTableBytesPerBlock = kSectorsPerBlock * sizeof(Checksum
 constexpr std::uint64_t kTableOffset = sizeof(BatchHeader) + kMetadataRecordOverhead;
 // The entry of a sector whose old content would prove nothing. No checksum has this value.
 constexpr Checksum kNoEntry = 0;
+constexpr std::uint64_t kTrailerOffset = kBlockSize - kSectorSize;
 
 // The table is padded so that the records end with a sector. Checksums then cover all of each
 // sector that has an entry, and so a batch that they accept has no unwritten sector.
@@ -64,6 +65,19 @@ std::optional<Checksum> find_entry(const BatchHeader& header, std::string_view b
   return entry;
 }
 
+std::string encode_batch_trailer(std::uint64_t log_salt, const LogPosition& position,
+                                 const std::vector<PairId>& pair_ids) {
+  std::string sector(sizeof(Checksum), '\0');
+  append_value(sector, log_salt);
+  append_value(sector, position.batch_number);
+  append_array(sector, pair_ids);
+  BULKHEAD_CHECK(sector.size() <= kSectorSize, "pair_count={}", pair_ids.size());
+  sector.resize(kSectorSize);
+  const Checksum checksum = compute_checksum(std::string_view(sector).substr(sizeof(Checksum)));
+  std::memcpy(sector.data(), &checksum, sizeof(checksum));
+  return sector;
+}
+
 }  // namespace
 
 std::uint64_t LogSectors::compute_size(std::uint64_t records_size, std::uint64_t block_count) {
@@ -85,7 +99,8 @@ void LogSectors::load_sectors(const LogPosition& position, std::string_view byte
 }
 
 Buffer LogSectors::encode_head(const LogPosition& position, std::string_view records,
-                               std::span<const Buffer> blocks, bool ends_generation) {
+                               std::span<const Buffer> blocks, bool ends_generation,
+                               const LogDamage& affected) {
   const std::uint64_t size = compute_size(records.size(), blocks.size());
   const std::uint64_t end_offset = position.log_area_offset + size;
   BULKHEAD_CHECK(!checksums_.empty() &&
@@ -125,7 +140,37 @@ Buffer LogSectors::encode_head(const LogPosition& position, std::string_view rec
   Buffer encoded = encode_batch(log_salt_, position.batch_number,
                                 std::string_view(head).substr(sizeof(BatchHeader)), blocks.size());
   checksums_[first_index] = compute_checksum(encoded.as_string_view().substr(0, kSectorSize));
+  if (head.size() <= kTrailerOffset && !affected.affects_all_replicas) {
+    const std::string trailer = encode_batch_trailer(log_salt_, position, affected.pair_ids);
+    std::memcpy(encoded.data() + kTrailerOffset, trailer.data(), kSectorSize);
+    checksums_[first_index + kTrailerOffset / kSectorSize] = compute_checksum(trailer);
+  }
   return encoded;
+}
+
+void add_affected_replica(LogDamage& damage, const Record& record) {
+  // Nothing is acknowledged on the strength of a durable commit.
+  if (!record.is_for_replica() || record.type == RecordType::kCommit ||
+      damage.affects(record.pair_id)) {
+    return;
+  }
+  damage.pair_ids.insert(std::ranges::lower_bound(damage.pair_ids, record.pair_id), record.pair_id);
+  if (damage.pair_ids.size() > kMaxDamagedPairCount) damage = {.affects_all_replicas = true};
+}
+
+std::optional<BatchTrailer> decode_batch_trailer(std::string_view block, std::uint64_t log_salt) {
+  const std::string_view sector = block.substr(kTrailerOffset, kSectorSize);
+  Decoder decoder(sector);
+  Checksum checksum = 0;
+  std::uint64_t salt = 0;
+  BatchTrailer trailer;
+  if (!decoder.read_value(checksum) || !decoder.read_value(salt) || salt != log_salt ||
+      checksum != compute_checksum(sector.substr(sizeof(checksum))) ||
+      !decoder.read_value(trailer.batch_number) || !decoder.read_array(trailer.pair_ids) ||
+      trailer.pair_ids.size() > kMaxDamagedPairCount) {
+    return std::nullopt;
+  }
+  return trailer;
 }
 
 // The entry of the first unwritten sector lies in an earlier, and therefore written, sector.

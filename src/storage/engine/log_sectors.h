@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/engine/format.h"
+#include "storage/engine/record.h"
 
 namespace bulkhead::storage {
 
@@ -34,8 +35,10 @@ class LogSectors {
   // Call it for each whole log area before encode_head(), and for writes that bypass that.
   void load_sectors(const LogPosition& position, std::string_view bytes);
   // Returns the part of a batch that precedes `blocks`. Batches are written in call order.
+  // `affected` names the replicas that the records change, for the batch's trailer.
   Buffer encode_head(const LogPosition& position, std::string_view records,
-                     std::span<const Buffer> blocks, bool ends_generation);
+                     std::span<const Buffer> blocks, bool ends_generation,
+                     const LogDamage& affected = {.affects_all_replicas = true});
 
  private:
   [[nodiscard]] std::size_t get_index(std::uint64_t generation, std::uint64_t offset) const;
@@ -44,6 +47,17 @@ class LogSectors {
   std::uint64_t log_salt_;
   std::vector<Checksum> checksums_;
 };
+
+// Adds the replica, if there is one, to which the loss of `record` may cost an acknowledged write.
+void add_affected_replica(LogDamage& damage, const Record& record);
+
+// A second list of a batch's replicas, for the case that its header or records are damaged. It is
+// the last sector of the batch's first block, if the records leave that free.
+struct BatchTrailer {
+  std::uint64_t batch_number = 0;
+  std::vector<PairId> pair_ids;
+};
+std::optional<BatchTrailer> decode_batch_trailer(std::string_view block, std::uint64_t log_salt);
 
 // For both, `batch` begins with a valid header and extends to the end of its log area.
 // Whether a sector still holds what the batch was to overwrite.

@@ -44,6 +44,7 @@ std::uint64_t LogWriter::append_record(const Record& record) {
   Batch& batch = batches_.back();
   const std::size_t previous_size = batch.records.size();
   encode_record(record, batch.records);
+  add_affected_replica(batch.affected, record);
   batch.buffers.insert(batch.buffers.end(), record.logged_blocks.begin(),
                        record.logged_blocks.end());
   const std::uint64_t added_bytes =
@@ -126,8 +127,9 @@ void LogWriter::write_next_batch() {
   if (batch.direct_write_count > 0) return;
 
   is_writing_ = true;
-  batch.buffers.front() = state_.log_sectors.encode_head(
-      position, batch.records, std::span(batch.buffers).subspan(1), batch.ends_generation);
+  batch.buffers.front() =
+      state_.log_sectors.encode_head(position, batch.records, std::span(batch.buffers).subspan(1),
+                                     batch.ends_generation, batch.affected);
   disk_.write(
       state_.get_geometry().get_log_area_offset(position.generation) + position.log_area_offset,
       std::move(batch.buffers),

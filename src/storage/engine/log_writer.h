@@ -38,6 +38,7 @@ class LogWriter {
   struct Batch {
     LogPosition position;
     std::string records;
+    LogDamage affected;              // What the loss of the batch would damage.
     std::vector<Buffer> buffers{1};  // The first is for the header and the records.
     std::uint64_t pending_bytes = 0;
     std::uint32_t direct_write_count = 0;

@@ -1,53 +1,19 @@
 """Volumes that wait, or stay unusable, although the zone has all of their data."""
 
 import os
-import struct
-
-import nbd
 
 from harness import MIB, connect_nbd, poll_command, read_range, wait_until, write_range
 from harness.api import Api
 from harness.known_issue import check_promise, mark_known_issue
 from test_agent_upgrade import start_write
-from test_disk_faults import BLOCK_SIZE, DATA, corrupt_block, get_disk_path, overwrite_disk
+from test_disk_faults import BLOCK_SIZE, DATA, corrupt_block
 from test_durability import copy_directory
-
-BATCH_HEADER = struct.Struct("<QQ")  # It begins with the log's salt and the batch's number.
-
-
-def damage_last_batch(cluster, server, logged_block):
-    """Flips two bits in its records. `logged_block` is the first data block of any batch."""
-    disk = get_disk_path(cluster, server).read_bytes()
-    log_salt, _ = BATCH_HEADER.unpack_from(disk, disk.index(logged_block) - BLOCK_SIZE)
-    headers = {offset: BATCH_HEADER.unpack_from(disk, offset)
-               for offset in range(0, len(disk), BLOCK_SIZE)}
-    batch_offsets = [offset for offset, header in headers.items() if header[0] == log_salt]
-    offset = max(batch_offsets, key=headers.get) + 32
-    overwrite_disk(cluster, server, offset, bytes([disk[offset] ^ 0x11]))
+from test_log_damage import try_read_after_damage
 
 
-@mark_known_issue("Two flipped bits in the last log batch stop the volumes that have no part in it")
-def test_damaged_batch_of_another_volume_stops_no_read(start_cluster):
-    cluster = start_cluster(servers_per_zone=2, server_capacity="32MiB")
-    for name in ("db", "other"):
-        cluster.create_volume(name, MIB)
-    handle, other_handle = (connect_nbd(cluster.attach_volume(name)) for name in ("db", "other"))
-    write_range(handle, b"data")
-
-    def try_restart_with_damage():
-        """A checkpoint may precede the kill, and the damaged batch is then not needed."""
-        cluster.start()
-        volume = cluster.wait_for_health("db")
-        block = os.urandom(BLOCK_SIZE)
-        write_range(other_handle, block)
-        cluster.kill_processes(volume["primary"], volume["mirror"])
-        damage_last_batch(cluster, volume["primary"], block)
-        cluster.start_processes(volume["primary"])
-        return "is damaged and was dropped" in cluster.read_logs()[volume["primary"]]
-
-    wait_until(try_restart_with_damage, "the primary has dropped its last batch", 300)
-    cookie = handle.aio_pread(nbd.Buffer(4), 0)
-    check_promise(poll_command(handle, cookie, 10), "no reply within 10 s")
+@mark_known_issue("A destroyed last log batch stops the volumes that have no part in it")
+def test_destroyed_batch_of_another_volume_stops_no_read(start_cluster):
+    check_promise(try_read_after_damage(start_cluster, BLOCK_SIZE - 32), "no reply within 10 s")
 
 
 @mark_known_issue("A stale replica is not rebuilt in place, so writes wait without a spare server")

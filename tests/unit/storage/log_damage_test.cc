@@ -72,14 +72,45 @@ TEST_F(LogDamageTest, NoFlippedBitIsTakenForATornWrite) {
   }
 }
 
-TEST_F(LogDamageTest, TwoFlippedBitsInTheHeaderOrTheRecordsAffectAllReplicas) {
+TEST_F(LogDamageTest, TwoFlippedBitsInTheHeaderOrTheRecordsSpareTheIdleReplica) {
   write_last_batch(make_content(0, {kTag}).data);
   for (std::size_t byte = 0; byte < kSectorSize; ++byte) {
     modify_batch([byte](auto bytes) { bytes[byte] ^= 0x11; });
     ASSERT_TRUE(store_.open().ok()) << byte;
     const auto& damage = store_->get_log_damage();
-    ASSERT_TRUE(damage && damage->affects_all_replicas) << byte;
+    ASSERT_TRUE(damage && damage->affects(kWrittenPair)) << byte;
+    ASSERT_FALSE(damage->affects(kIdlePair)) << byte;
   }
+}
+
+TEST_F(LogDamageTest, OverwrittenFirstSectorAffectsAllReplicasOnlyIfTheTrailerIsDamagedToo) {
+  write_last_batch(make_content(0, {kTag}).data);
+  for (const bool is_trailer_damaged : {false, true}) {
+    modify_batch([&](auto bytes) {
+      std::ranges::fill(bytes.first(kSectorSize), 0xa5);
+      if (is_trailer_damaged) bytes[kBlockSize - 1] ^= 1;
+    });
+    ASSERT_TRUE(store_.open().ok());
+    const auto& damage = store_->get_log_damage();
+    ASSERT_TRUE(damage && damage->affects(kWrittenPair));
+    EXPECT_EQ(damage->affects(kIdlePair), is_trailer_damaged);
+  }
+}
+
+TEST_F(LogDamageTest, DamagedHeadersOfTheLastTwoBatchesAffectTheReplicasOfBoth) {
+  write_last_batch(make_content(0, {kTag}).data);
+  ASSERT_TRUE(store_.open().ok());
+  store_.write(kIdlePair, 0, {kTag});
+  ASSERT_TRUE(store_.flush());
+  store_.lose_power();
+  std::vector<std::uint8_t> bytes(3 * kBlockSize);
+  ASSERT_TRUE(store_.medium.read(batch_offset_, bytes));
+  for (const std::uint64_t offset : {std::uint64_t{0}, 2 * kBlockSize})
+    std::fill_n(&bytes[offset], kSectorSize, 0xa5);
+  store_.medium.write(batch_offset_, bytes, /*is_durable=*/true);
+  ASSERT_TRUE(store_.open().ok());
+  const auto& damage = store_->get_log_damage();
+  EXPECT_TRUE(damage && damage->affects(kWrittenPair) && damage->affects(kIdlePair));
 }
 
 TEST_F(LogDamageTest, FlippedBitThatRestoresTheOldSectorIsDamage) {
