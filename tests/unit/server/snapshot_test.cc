@@ -703,6 +703,21 @@ TEST_F(SharedBadBlockTest, RepairOfTheVolumeHealsTheSnapshot) {
   EXPECT_NE(find_cut_id(0, 1), 0);
 }
 
+TEST_F(SharedBadBlockTest, RepairOnAnOldDiskPutsNoLaterWriteIntoTheSnapshot) {
+  const sim::Medium::Image old_image = servers[0].medium->get_image();
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(write_value(volume_, kFirst, 'b'));
+  world.run_for(1s);
+  // Without a controller, no sync shows that the replica is stale.
+  get_controller().pause();
+  kill_server(0);
+  servers[0].medium->restore(old_image);
+  scrub_options.interval = 1s;
+  start_server(0);
+  world.run_for(10s);
+  ASSERT_EQ(read_stored(0, kVolumeId, kFirst), 'b');
+  EXPECT_NE(read_stored(0, {kVolumeId, SnapshotId(1)}, kFirst), 'b');
+}
+
 TEST_F(SharedBadBlockTest, LossInTheVolumeIsReportedForTheSnapshotAndPreventsARevert) {
   corrupt_blocks(1, 'a');
   ASSERT_EQ(read_value(volume_, kFirst), std::nullopt);
