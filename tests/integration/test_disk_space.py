@@ -9,10 +9,12 @@ import subprocess
 import nbd
 import pytest
 
-from harness import MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+from harness import (
+    MIB, connect_nbd, generate_data, poll_command, read_range, wait_until, write_range)
 from harness.loop_device import attach_loop_device
 from harness.placement import disable_optional_copies, limit_placement
 from harness.tmpfs import mount_tmpfs
+from test_agent_upgrade import start_write
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounts and loop devices need root")
 DATA = generate_data(32 * MIB)
@@ -184,3 +186,26 @@ def test_preallocated_file_is_overwritten_on_a_full_btrfs(start_cluster, tmp_pat
             write_range(handle, data)
         assert os.strerror(errno.ENOSPC) not in cluster.read_logs()[server.name]
         assert read_range(handle, len(DATA)) == DATA
+
+
+@needs_root
+def test_cached_copy_leaves_a_suddenly_full_file_system_to_a_writer(start_cluster, tmp_path):
+    cluster = start_cluster(servers_per_zone=3)
+    server = cluster.get_process("a-server-1")
+    members = [server.name, "a-server-2"]
+    cluster.stop_processes(server.name)
+    with move_disk(server, mount_tmpfs(server.data_directory, "320m"), tmp_path) as path:
+        cluster.start()
+        disable_optional_copies(cluster)
+        with limit_placement(cluster, members):
+            moved, kept = (connect_nbd(attach_new_volume(cluster, name, len(DATA)))
+                           for name in ("moved", "kept"))
+        write_range(moved, DATA)
+        cluster.cli.run("volume", "move", "moved", "--from", server.name)
+        wait_until(lambda: not cluster.cli.run("volume", "explain", "moved")["kept_copies"],
+                   "the former member is a cached copy", 60)
+        with limit_placement(cluster, members):
+            cluster.pause_processes(server.name)
+            fill_file_system(path.parent)
+            cluster.resume_processes(server.name)
+            assert poll_command(kept, start_write(kept, generate_data(8 * MIB), 0), 10)

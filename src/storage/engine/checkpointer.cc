@@ -127,9 +127,30 @@ void Checkpointer::write_manifest() {
               });
 }
 
-void Checkpointer::write_superblock(const Superblock& superblock) {
+void Checkpointer::rewrite_superblock(Callback on_durable) {
+  queue_superblock(std::nullopt, std::move(on_durable));
+}
+
+void Checkpointer::queue_superblock(std::optional<Superblock> superblock, Callback on_durable) {
+  superblock_writes_.emplace_back(superblock, std::move(on_durable));
+  if (superblock_writes_.size() == 1) write_next_superblock();
+}
+
+void Checkpointer::write_next_superblock() {
+  Superblock superblock = superblock_writes_.front().first.value_or(state_.superblock);
+  superblock.abandoned_lineage_ids = {};
+  std::ranges::copy(state_.abandoned_lineage_ids, superblock.abandoned_lineage_ids.begin());
   disk_.write(0, {encode_superblock(superblock)}, Disk::Durability::kDurable, [this, superblock] {
     state_.superblock = superblock;
+    Callback on_durable = std::move(superblock_writes_.front().second);
+    superblock_writes_.pop_front();
+    if (!superblock_writes_.empty()) write_next_superblock();
+    on_durable();
+  });
+}
+
+void Checkpointer::write_superblock(const Superblock& superblock) {
+  queue_superblock(superblock, [this] {
     // On a busy store, the next checkpoint's flush follows soon.
     flushes_second_copies_ = generation_->is_light;
     state_.table.drop_oldest_generation();

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <optional>
+#include <utility>
 
 #include "storage/engine/background_queue.h"
 #include "storage/engine/checkpoint_planner.h"
@@ -25,6 +28,8 @@ class Checkpointer {
   // Starts a checkpoint, unless one is running or the oldest generation is not ready. Call it
   // whenever `durable_batch` grows.
   void try_start(std::uint64_t durable_batch);
+  // Stores StoreState::abandoned_lineage_ids without a checkpoint, and needs no free space for it.
+  void rewrite_superblock(Callback on_durable);
 
  private:
   void continue_planning();
@@ -35,6 +40,9 @@ class Checkpointer {
   bool queue_array_blocks();
   void write_manifest();
   void write_superblock(const Superblock& superblock);
+  // The writes run one at a time. Without `superblock`, it writes the last one again.
+  void queue_superblock(std::optional<Superblock> superblock, Callback on_durable);
+  void write_next_superblock();
   // Returns false if none remains.
   bool queue_second_copies();
   void write_second_copies();
@@ -50,6 +58,7 @@ class Checkpointer {
   PageMerger merger_;
   Timer planning_timer_;
 
+  std::deque<std::pair<std::optional<Superblock>, Callback>> superblock_writes_;
   std::uint64_t durable_batch_ = 0;
   Generation* generation_ = nullptr;  // Null between checkpoints.
   Cost total_cost_ = 0;

@@ -92,7 +92,8 @@ void ChunkTable::free_row(RowIndex index) {
   Row& row = modify_row(index);
   row = {.extent = row.extent};
   rows_.release(index);
-  if (abandons_freed_rows_) get_open_generation().abandoned_rows.insert(index);
+  if (abandonment_ != Abandonment::kNever)
+    get_open_generation().abandoned_rows[index] = abandonment_;
 }
 
 void ChunkTable::set_version(RowIndex index, Sequence version) {
@@ -171,20 +172,21 @@ void ChunkTable::release_discarded_extent(ExtentIndex extent) {
   extents_.release_discarded(extent);
 }
 
-std::vector<ExtentIndex> ChunkTable::list_abandoned_extents(RowIndex& cursor,
-                                                            std::size_t limit) const {
+std::vector<ExtentIndex> ChunkTable::list_abandoned_extents(RowIndex& cursor, std::size_t limit,
+                                                            Abandonment minimum) const {
   std::vector<ExtentIndex> extents;
   // Rows without an extent count too, which bounds the work.
   for (std::size_t count = 0; count < limit; ++count) {
-    std::optional<RowIndex> next;
+    std::optional<std::pair<RowIndex, Abandonment>> next;
     for (const Generation& generation : generations_) {
       const auto row = generation.abandoned_rows.lower_bound(cursor);
-      if (row != generation.abandoned_rows.end()) next = std::min(*row, next.value_or(*row));
+      if (row != generation.abandoned_rows.end() && (!next || row->first < next->first))
+        next = *row;
     }
-    cursor = next ? *next + 1 : 0;
+    cursor = next ? next->first + 1 : 0;
     if (!next) break;
-    const ExtentIndex extent = locate_block(*next, 0).extent;
-    if (extent != kNoExtent) extents.push_back(extent);
+    const ExtentIndex extent = locate_block(next->first, 0).extent;
+    if (extent != kNoExtent && next->second >= minimum) extents.push_back(extent);
   }
   return extents;
 }

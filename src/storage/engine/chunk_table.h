@@ -78,13 +78,20 @@ struct EncodedCatalog {
   bool operator==(const EncodedCatalog&) const = default;
 };
 
+// Whether the data of a freed row may be lost before that is durable.
+enum class Abandonment : std::uint8_t {
+  kNever,
+  kOnceRecorded,  // Once the superblock names its lineage.
+  kImmediately,
+};
+
 // The mutations of one log area, which one checkpoint writes to their final locations.
 struct Generation {
   std::uint64_t number = 0;
   absl::flat_hash_map<RowIndex, DirtyChunk> chunks;
   absl::btree_map<std::uint32_t, ChangedPage> table_pages;
   std::vector<ExtentIndex> superseded_extents;
-  absl::btree_set<RowIndex> abandoned_rows;  // See set_abandons_freed_rows().
+  absl::btree_map<RowIndex, Abandonment> abandoned_rows;
   std::uint64_t direct_extent_count = 0;
   std::uint64_t stored_block_count = 0;  // At least the number of dirty blocks.
   std::uint64_t filled_row_count = 0;    // How often an empty row received data.
@@ -175,11 +182,12 @@ class ChunkTable {
   ExtentIndex reserve_idle_extent();
   void release_discarded_extent(ExtentIndex extent);
   [[nodiscard]] ExtentAllocator& get_extents() { return extents_; }
-  // Whether the data of the rows that are freed next may be lost before that is durable.
-  void set_abandons_freed_rows(bool abandons) { abandons_freed_rows_ = abandons; }
-  // The extents of up to `limit` such rows, which no checkpoint has released. Advances `cursor` in
-  // a cycle.
-  std::vector<ExtentIndex> list_abandoned_extents(RowIndex& cursor, std::size_t limit) const;
+  // For the rows that are freed next.
+  void set_abandonment(Abandonment abandonment) { abandonment_ = abandonment; }
+  // The extents of up to `limit` rows with at least `minimum`, which no checkpoint has released.
+  // Advances `cursor` in a cycle.
+  std::vector<ExtentIndex> list_abandoned_extents(RowIndex& cursor, std::size_t limit,
+                                                  Abandonment minimum) const;
 
   // The extents that rows have as of the current checkpoint.
   [[nodiscard]] std::uint64_t get_row_extent_count() const { return row_extent_count_; }
@@ -234,7 +242,7 @@ class ChunkTable {
   std::vector<std::shared_ptr<TablePage>> pages_;
   IndexAllocator rows_;
   ExtentAllocator extents_;
-  bool abandons_freed_rows_ = true;     // Whatever recovery frees is durable.
+  Abandonment abandonment_ = Abandonment::kImmediately;  // Whatever recovery frees is durable.
   std::deque<Generation> generations_;  // Never empty. All but the last are sealed.
 };
 

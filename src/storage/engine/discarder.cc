@@ -13,10 +13,17 @@ constexpr Duration kDiscardStepInterval = std::chrono::milliseconds(50);
 // A busy store reuses its free extents sooner, and discarding those would only slow its writes.
 constexpr Duration kDiscardPassInterval = std::chrono::seconds(2);
 
+bool is_abandoned(const Superblock& superblock, LineageId id) {
+  return id != 0 && std::ranges::count(superblock.abandoned_lineage_ids, id) > 0;
+}
+
 }  // namespace
 
-Discarder::Discarder(Runtime& runtime, Disk& disk, StoreState& state, Callback resume_work)
+Discarder::Discarder(Runtime& runtime, Disk& disk, StoreState& state, Checkpointer& checkpointer,
+                     Callback resume_work)
     : disk_(disk),
+      state_(state),
+      checkpointer_(checkpointer),
       geometry_(state.get_geometry()),
       table_(state.table),
       lineages_(state.catalog.get_lineages()),
@@ -31,19 +38,53 @@ void Discarder::start() {
   schedule_step(kDiscardStepInterval);
 }
 
-bool Discarder::may_abandon_rows(const Record& record) const {
-  if (record.type != RecordType::kCollectRows) return false;
+Abandonment Discarder::decide_abandonment(const Record& record) const {
+  if (record.type != RecordType::kCollectRows) return Abandonment::kNever;
   const Lineage& lineage = *lineages_.find_lineage(record.pair_id);
-  return lineage.get_images().empty() && std::ranges::none_of(protected_ids_, [&](const auto& ids) {
-           return std::ranges::count(ids, lineage.get_id()) > 0;
-         });
+  const auto has_lineage = [&](const std::vector<LineageId>& ids) {
+    return std::ranges::count(ids, lineage.get_id()) > 0;
+  };
+  if (!lineage.get_images().empty() || std::ranges::any_of(protected_ids_, has_lineage))
+    return Abandonment::kNever;
+  return has_lineage(evicted_ids_) ? Abandonment::kOnceRecorded : Abandonment::kImmediately;
 }
 
-void Discarder::protect_lineage(const Lineage& lineage) {
+void Discarder::protect_lineage(const Lineage* lineage) {
   std::vector<LineageId>& ids = protected_ids_.emplace_back();
-  for (const Lineage* next = &lineage; next != nullptr; next = next->get_origin().lineage) {
+  for (const Lineage* next = lineage; next != nullptr; next = next->get_origin().lineage) {
     ids.push_back(next->get_id());
   }
+}
+
+bool Discarder::begin_eviction(const Lineage& lineage) {
+  if (evicted_ids_.size() == std::tuple_size_v<Superblock::LineageIds>) return false;
+  evicted_ids_.push_back(lineage.get_id());
+  if (is_abandoned(state_.superblock, lineage.get_id()))
+    state_.abandoned_lineage_ids.push_back(lineage.get_id());
+  return true;
+}
+
+void Discarder::end_eviction(LineageId id) {
+  std::erase(evicted_ids_, id);
+  std::erase(state_.abandoned_lineage_ids, id);
+}
+
+std::vector<PairId> Discarder::list_abandoned_replicas() const {
+  std::vector<PairId> ids;
+  for (const auto& [id, replica] : state_.catalog.get_replicas()) {
+    if (is_abandoned(state_.superblock, replica.lineage->get_id())) ids.push_back(id);
+  }
+  return ids;
+}
+
+// On a file system that copies on write, this write waits for space too, so nothing waits for it.
+bool Discarder::record_evictions() {
+  const auto is_recorded = [this](LineageId id) { return is_abandoned(state_.superblock, id); };
+  if (std::ranges::all_of(evicted_ids_, is_recorded)) return true;
+  if (std::exchange(is_recording_evictions_, true)) return false;
+  state_.abandoned_lineage_ids = evicted_ids_;
+  checkpointer_.rewrite_superblock([this] { is_recording_evictions_ = false; });
+  return false;
 }
 
 void Discarder::schedule_step(Duration delay) {
@@ -82,8 +123,9 @@ bool Discarder::discard_idle_extents() {
 // The log and the checkpoint that would release these extents may themselves wait for space. The
 // rows are visited again and again, because waiting writes may fill their extents once more.
 bool Discarder::discard_abandoned_extents() {
-  std::vector<ExtentIndex> extents =
-      table_.list_abandoned_extents(next_abandoned_row_, kMaxDiscardedExtentCount);
+  std::vector<ExtentIndex> extents = table_.list_abandoned_extents(
+      next_abandoned_row_, kMaxDiscardedExtentCount,
+      record_evictions() ? Abandonment::kOnceRecorded : Abandonment::kImmediately);
   if (extents.empty()) return false;
   delays_checkpoints_ = true;
   discard_extents(std::move(extents), [this](std::uint64_t) {

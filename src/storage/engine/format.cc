@@ -37,10 +37,11 @@ Checksum compute_header_checksum(Header header) {
 
 Checksum compute_superblock_checksum(Superblock superblock) {
   superblock.checksum = 0;
-  return compute_checksum(view_bytes(superblock)
-                              .substr(0, superblock.pool_shard_count == 0
-                                             ? offsetof(Superblock, pool_shard_count)
-                                             : sizeof(Superblock)));
+  static_assert(sizeof(Superblock) <= 512);
+  std::size_t size = offsetof(Superblock, pool_shard_count);
+  if (superblock.pool_shard_count != 0) size = offsetof(Superblock, abandoned_lineage_ids);
+  if (superblock.abandoned_lineage_ids != Superblock::LineageIds()) size = sizeof(Superblock);
+  return compute_checksum(view_bytes(superblock).substr(0, size));
 }
 
 constexpr Checksum avoid_reserved_values(Checksum crc) { return has_data(crc) ? crc : crc + 2; }

@@ -2,6 +2,7 @@
 
 // The fixed-size structures of docs/disk-format.md.
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -113,6 +114,10 @@ struct Superblock {
   Checksum manifest_checksum = 0;
   // 0 if the shard has a data area of its own. The checksum then omits it, as in format 2.
   std::uint64_t pool_shard_count = 0;
+  // The lineages of evicted replicas whose data may be gone although the log lacks their deletion.
+  // Zeros follow them. The checksum omits an empty list, as in format 3.
+  using LineageIds = std::array<std::uint64_t, 48>;
+  LineageIds abandoned_lineage_ids{};
 
   [[nodiscard]] std::uint64_t get_nominal_capacity() const {
     return pool_shard_count == 0 ? geometry.capacity : geometry.capacity / pool_shard_count;

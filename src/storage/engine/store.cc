@@ -94,7 +94,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
             [this] { log_.schedule_write(); }, [this] { finish_checkpoint(); }),
         reader_(runtime, disk_, *state_, checksums_, direct_writes_, [this] { try_checkpoint(); }),
         collector_(runtime, *state_, reader_, *this),
-        discarder_(runtime, disk, *state_,
+        discarder_(runtime, disk, *state_, checkpointer_,
                    [this] {
                      try_checkpoint();
                      collector_.schedule_step();
@@ -106,6 +106,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
       pool_member_.emplace(runtime, options.pool, pool_index, *state_, static_cast<Owner&>(*this));
     }
     discarder_.start();
+    for (const PairId id : discarder_.list_abandoned_replicas()) DiskStore::delete_replica(id);
     if (state_->log_end.log_area_offset > 0 || has_overlay()) start_generation_timer();
     try_checkpoint();
     collector_.schedule_step();
@@ -214,12 +215,24 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   void delete_replica(PairId id) override {
-    discarder_.protect_lineage(*catalog_.get_replica(id).lineage);
-    purge_replica(id);
-    log_.flush([this] { discarder_.end_oldest_protection(); });
+    const CatalogEntry& replica = catalog_.get_replica(id);
+    const LineageId lineage_id = replica.lineage->get_id();
+    // After a crash, a later replica would get the id of a lineage whose creation was lost.
+    const auto batch = creation_batches_.find(id);
+    const bool is_eviction =
+        (batch == creation_batches_.end() || batch->second <= log_.get_durable_batch()) &&
+        discarder_.begin_eviction(*replica.lineage);
+    discarder_.protect_lineage(is_eviction ? replica.lineage->get_origin().lineage
+                                           : replica.lineage);
+    DiskStore::purge_replica(id);
+    log_.flush([this, lineage_id] {
+      discarder_.end_eviction(lineage_id);
+      discarder_.end_oldest_protection();
+    });
   }
 
   void purge_replica(PairId id) override {
+    creation_batches_.erase(id);
     submit_record({.type = RecordType::kUnlinkReplica, .pair_id = id});
   }
 
@@ -446,9 +459,11 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   [[nodiscard]] Sequence get_block_version(PairId id, std::uint64_t offset) const override {
     const ImageView image = catalog_.get_image(id);
     const Sequence version = image.lineage->find_block_version(image.slot, offset);
-    // A copy's earlier versions may lack trims.
-    return std::min(get_chunk_version(id, offset / kChunkSize),
-                    std::max(version, catalog_.get_replica(id).stored.oldest_listable_sequence));
+    const Sequence chunk_version = get_chunk_version(id, offset / kChunkSize);
+    if (chunk_version == 0) return {};
+    // A copy's earlier versions may lack trims and reverts.
+    return std::max(std::min(chunk_version, version),
+                    catalog_.get_replica(id).stored.oldest_listable_sequence);
   }
 
   [[nodiscard]] std::uint64_t count_unshared_rows(ImageId id, SnapshotId other_id) const override {
@@ -513,7 +528,10 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     const std::uint64_t byte_count = get_provisioned_size(record.range.length, true);
     const std::uint64_t limit = state_->get_geometry().get_replica_limit();
     if (catalog_.get_replicas().size() < limit) {
-      return try_submit_allocation(std::move(record), byte_count);
+      const PairId id = record.pair_id;
+      BULKHEAD_RETURN_IF_ERROR(try_submit_allocation(std::move(record), byte_count));
+      creation_batches_[id] = state_->log_end.batch_number - 1;
+      return {};
     }
     return make_error(StatusCode::kResourceExhausted, "the store holds its limit of {} replicas",
                       limit);
@@ -541,7 +559,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
     const std::uint64_t batch_number = log_.append_record(record);
     record.batch_number = batch_number;
-    table_.set_abandons_freed_rows(discarder_.may_abandon_rows(record));
+    table_.set_abandonment(discarder_.decide_abandonment(record));
     catalog_.apply_record(std::move(record));
     if (!generation_timer_.is_pending()) start_generation_timer();
     collector_.schedule_step();
@@ -720,6 +738,8 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   Callback evict_replica_ = [] {};
   std::optional<PoolMember> pool_member_;
   Discarder discarder_;
+  // The batch that created each replica, if that was since the start.
+  absl::flat_hash_map<PairId, std::uint64_t> creation_batches_;
   Timer generation_timer_;
   Timer drain_timer_;
   std::uint64_t request_count_ = 0;    // Reads and writes of blocks.

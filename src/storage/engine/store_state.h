@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "storage/engine/catalog.h"
 #include "storage/engine/chunk_table.h"
@@ -45,6 +46,8 @@ struct StoreState {
   LogPosition log_end;  // Where the next batch goes.
   // What the running checkpoint writes to the unused slots once it is durable, by disk offset.
   std::map<std::uint64_t, Buffer> second_copies;
+  // For the next superblock's abandoned_lineage_ids.
+  std::vector<LineageId> abandoned_lineage_ids;
   // The share of its work that the running checkpoint has done; 0 between checkpoints.
   double checkpoint_progress = 0;
 };

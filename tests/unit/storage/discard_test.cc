@@ -6,6 +6,34 @@
 namespace bulkhead::storage {
 namespace {
 
+// A file system that overwrites in place. While it is full, only a write of the superblock
+// completes.
+class InPlaceDisk final : public Disk {
+ public:
+  explicit InPlaceDisk(Disk& disk) : disk_(disk) {}
+
+  void fill() { is_full_ = true; }
+  [[nodiscard]] bool is_full() const override { return is_full_; }
+  void write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,
+             Completion completion) override {
+    if (!is_full_ || offset == 0)
+      disk_.write(offset, std::move(buffers), durability, std::move(completion));
+  }
+  [[nodiscard]] std::uint64_t get_size() const override { return disk_.get_size(); }
+  void read(std::uint64_t offset, Buffer buffer, Completion completion) override {
+    disk_.read(offset, std::move(buffer), std::move(completion));
+  }
+  void flush(Completion completion) override { disk_.flush(std::move(completion)); }
+  [[nodiscard]] bool can_discard() const override { return true; }
+  void discard(std::vector<ByteRange> ranges, DiscardCompletion completion) override {
+    disk_.discard(std::move(ranges), std::move(completion));
+  }
+
+ private:
+  Disk& disk_;
+  bool is_full_ = false;
+};
+
 class DiscardTest : public testing::Test {
  protected:
   static constexpr PairId kLargeId{1};
@@ -71,6 +99,64 @@ TEST_F(DiscardTest, FullDiskKeepsAnEvictedReplicaUntilTheDeletionIsDurable) {
   store_.medium.get_options().is_full = true;
   store_->delete_replica(kLargeId);
   EXPECT_EQ(count_large_bytes(), kLargeSize);
+}
+
+TEST_F(DiscardTest, EvictionThatCannotBeRecordedKeepsItsDataAndDelaysNoPurge) {
+  ASSERT_TRUE(store_->create_replica(PairId(3), kMiB, "").ok());
+  store_.write(PairId(3), 0, Tags(kBlocksPerChunk, 3));
+  store_.run_until_idle();
+  store_.medium.get_options().is_full = true;
+  store_->delete_replica(PairId(3));
+  store_->purge_replica(kLargeId);
+  EXPECT_EQ(count_large_bytes(), 0);
+  EXPECT_EQ(store_.find_blocks(3).size(), kBlocksPerChunk);
+}
+
+class InPlaceDiscardTest : public DiscardTest {
+ protected:
+  InPlaceDiscardTest() {
+    store_.wrap_disk = [this](Disk& disk) -> Disk& { return disk_.emplace(disk); };
+  }
+  void TearDown() override { store_.kill(); }
+
+  std::optional<InPlaceDisk> disk_;
+};
+
+TEST_F(InPlaceDiscardTest, FullDiskGetsBackAnEvictedReplicaThatNoCrashBringsBack) {
+  disk_->fill();
+  store_->delete_replica(kLargeId);
+  EXPECT_EQ(count_large_bytes(), 0);
+  EXPECT_EQ(store_->find_replica(kLargeId), nullptr);
+
+  ASSERT_TRUE(store_->create_replica(kLargeId, kMiB, "").ok());
+  ASSERT_TRUE(store_.flush());
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_NE(store_->find_replica(kLargeId), nullptr);
+}
+
+TEST_F(InPlaceDiscardTest, PowerLossDuringAnEvictionOnAFullDiskLeavesTheReplicaWholeOrDeleted) {
+  for (Duration delay{}; store_->find_replica(kLargeId) != nullptr;
+       delay += std::chrono::milliseconds(23)) {
+    ASSERT_LT(delay, std::chrono::seconds(10));
+    ASSERT_EQ(store_.find_blocks(1).size() * kBlockSize, kLargeSize);
+    disk_->fill();
+    store_->delete_replica(kLargeId);
+    store_.world.run_for(delay);
+    store_.lose_power();
+    ASSERT_TRUE(store_.open().ok());
+  }
+}
+
+TEST_F(InPlaceDiscardTest, EvictionOfAReplicaWhoseCreationIsLostDeletesNoLaterOne) {
+  disk_->fill();
+  ASSERT_TRUE(store_->create_replica(PairId(3), kMiB, "").ok());
+  store_->delete_replica(PairId(3));
+  store_.run_until_idle();
+  ASSERT_TRUE(store_.restart().ok());
+  ASSERT_TRUE(store_->create_replica(PairId(4), kMiB, "").ok());
+  ASSERT_TRUE(store_.flush());
+  ASSERT_TRUE(store_.restart().ok());
+  EXPECT_NE(store_->find_replica(PairId(4)), nullptr);
 }
 
 TEST_F(DiscardTest, FullDiskKeepsWhatACloneOfAPurgedReplicaReads) {

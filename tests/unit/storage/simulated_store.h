@@ -63,7 +63,7 @@ class SimulatedStore {
     failure = Status();
     options.capacity = capacity_;
     options.on_failure = [this](const Status& status) { failure = status; };
-    Store::open(*process_, *disk_, std::move(options), [this](auto store) {
+    Store::open(*process_, wrap_disk(*disk_), std::move(options), [this](auto store) {
       open_status_ = store.status();
       if (store.ok()) store_ = *std::move(store);
     });
@@ -145,6 +145,7 @@ class SimulatedStore {
   sim::World world;
   sim::Medium medium;
   Status failure;
+  std::function<Disk&(Disk&)> wrap_disk = [](Disk& disk) -> Disk& { return disk; };
 
  private:
   std::uint64_t capacity_;

@@ -155,6 +155,16 @@ TEST_F(SnapshotTest, RevertGivesEveryChunkANewVersion) {
   EXPECT_EQ(store_->get_pinned_bytes(), 0);
 }
 
+TEST_F(SnapshotTest, BlockVersionCoversARevertAfterTheReplicaHasBeenACopy) {
+  create_snapshot(1);
+  store_.write(kSource, 0, {2});
+  ASSERT_TRUE(store_->revert_replica(make_snapshot_id(1)).ok());
+  const Sequence revert_sequence = store_->find_replica(kSource)->last_sequence;
+  store_->reset_sequence(kSource, Sequence(), Sequence());
+  store_->reset_sequence(kSource, revert_sequence, revert_sequence);
+  EXPECT_EQ(store_->get_block_version(kSource, 0), revert_sequence);
+}
+
 TEST_F(SnapshotTest, ClonesOutliveTheirSourceAndPinTheirOriginOnce) {
   create_snapshot(1);
   const PairId first(4);
