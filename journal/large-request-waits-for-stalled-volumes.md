@@ -13,7 +13,12 @@ A larger pool, or a reserve for volumes that look healthy, was rejected: a volum
 
 **Cost.** Such a request takes one round trip for each MiB, and its connection serves no other request meanwhile.
 
-**What remains.** A read without structured replies, or with the flag that forbids fragments, still waits. Its one header states success before the
-data, so a bad block in a later piece could be reported only by closing the connection. `known_issues/test_large_simple_read.py` shows it.
+**Reads with a single reply.** The first fix left out a read without structured replies, or with the flag that forbids fragments. Its one header states success before the
+data, so a bad block in a later piece could be reported only by closing the connection. Such a read now has two passes within the same 4 MiB. The first reads
+each piece and discards it, and any error fails only that request. The second follows the header. An error that arises between them closes the connection, as the
+NBD protocol prescribes. The read takes twice the time and counts twice against I/O limits, but only while the pool is full.
 
-**Tests.** `FullPoolTest` and `test_agent_memory.py`.
+A first version treated the last piece as an ordinary request, as for other split requests. The reply to a following flush could then have landed inside the read's data,
+so the connection now starts nothing else until that data is complete.
+
+**Tests.** `FullPoolTest`, `FullPoolUpgradeTest` and `test_agent_memory.py`.

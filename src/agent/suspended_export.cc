@@ -27,7 +27,10 @@ constexpr int kFileBufferSize = 256 * kKiB;
 std::string_view choose_format_name(const std::vector<SuspendedExport>& exports) {
   for (const SuspendedExport& entry : exports) {
     for (const pb::SavedConnection& connection : entry.state.connections()) {
-      if (connection.is_piece_pending() || connection.has_piece_error()) return kPieceFormatName;
+      if (connection.is_piece_pending() || connection.has_piece_error() ||
+          connection.is_read_header_sent()) {
+        return kPieceFormatName;
+      }
     }
   }
   return kFormatName;

@@ -111,14 +111,10 @@ void ServerConnection::split_blocked_request() {
     return;
   }
   const Request& request = *next_request_;
-  // Any other read has one reply header, which cannot report the error of a later piece.
-  const bool can_split =
-      request.command == Command::kRead
-          ? negotiation_.has_structured_replies() && (request.flags & kCommandDontFragment) == 0
-          : parser_.find_incomplete_write() != nullptr;
-  if (!can_split) return;
+  if (request.command != Command::kRead && parser_.find_incomplete_write() == nullptr) return;
   std::exchange(awaited_account_, nullptr)->cancel_wait(*this);
   is_splitting_ = true;
+  checked_length_ = 0;
   piece_status_.Update(check_request_range(request.range, server_.volume_->get_size()));
   advance();
 }
@@ -154,6 +150,7 @@ pb::SavedConnection ServerConnection::save_state(
     *saved.add_unanswered_requests() = save_request(request);
   }
   saved.set_is_piece_pending(is_piece_pending_);
+  saved.set_is_read_header_sent(is_read_header_sent_);
   if (!piece_status_.ok()) *saved.mutable_piece_error() = to_wire_error(piece_status_);
   if (next_request_) *saved.mutable_next_request() = save_request(*next_request_);
   drop_next_request();
@@ -175,6 +172,7 @@ void ServerConnection::restore_state(const pb::SavedConnection& saved,
     unsent_replies_.push_back({output_position_, size, server_.read_memory_.grant(size)});
   }
   is_piece_pending_ = saved.is_piece_pending();
+  is_read_header_sent_ = saved.is_read_header_sent();
   piece_status_ = to_status(saved.piece_error());
   for (const pb::SavedRequest& request : saved.unanswered_requests()) {
     restore_unanswered_request(restore_request(request));
@@ -246,7 +244,9 @@ void ServerConnection::advance() {
     return set_paused(unsent_replies_.empty() &&
                       stream_->get_unsent_bytes() > kMaxUnsentHandshakeSize);
   }
-  if (is_piece_pending_ || is_waiting_for_size()) return set_paused(true);
+  // No other reply may be sent between a read's header and the end of its data.
+  const bool is_reply_incomplete = is_read_header_sent_ && pending_count_ > 0;
+  if (is_piece_pending_ || is_reply_incomplete || is_waiting_for_size()) return set_paused(true);
   if (is_splitting_ && count_pieces(*next_request_) > 1) return advance_split_request();
   set_paused(!reserve_memory(*next_request_));
   if (is_paused_ || parser_.find_incomplete_write() != nullptr) return;
@@ -257,8 +257,22 @@ void ServerConnection::advance() {
   start_request(std::move(request), std::move(memory));
 }
 
+// A single reply states success before its data. Such a read therefore has two passes: the first
+// discards the data and only looks for an error, and the second follows the header.
 void ServerConnection::advance_split_request() {
   Request piece = *next_request_;
+  if (needs_single_reply(piece) && !is_read_header_sent_ && piece_status_.ok()) {
+    if (checked_length_ < piece.range.length) {
+      piece.range = get_first_piece(
+          {piece.range.offset + checked_length_, piece.range.length - checked_length_});
+      if (!reserve_memory(piece)) return set_paused(true);
+      checked_length_ += piece.range.length;
+      return submit_piece(std::move(piece));
+    }
+    append_read_header(piece);
+    flush_output();
+    is_read_header_sent_ = true;
+  }
   piece.range = get_first_piece(piece.range);
   if (!reserve_memory(piece)) return set_paused(true);
   if (piece.command == Command::kRead) return start_piece(std::move(piece));
@@ -268,6 +282,10 @@ void ServerConnection::advance_split_request() {
 
 void ServerConnection::start_piece(Request piece) {
   next_request_->range = {piece.range.get_end(), next_request_->range.length - piece.range.length};
+  submit_piece(std::move(piece));
+}
+
+void ServerConnection::submit_piece(Request piece) {
   MemoryReservation memory = *std::move(next_memory_);
   next_memory_.reset();
   is_piece_pending_ = true;
@@ -304,6 +322,11 @@ bool ServerConnection::reserve_memory(const Request& request) {
 bool ServerConnection::is_waiting_for_size() const {
   return server_.is_size_doubtful_ &&
          !check_request_range(next_request_->range, server_.volume_->get_size()).ok();
+}
+
+bool ServerConnection::needs_single_reply(const Request& request) const {
+  return request.command == Command::kRead &&
+         (!negotiation_.has_structured_replies() || (request.flags & kCommandDontFragment) != 0);
 }
 
 void ServerConnection::drop_next_request() {
@@ -459,6 +482,12 @@ void ServerConnection::finish_request(const Request& request, MemoryReservation 
 
 void ServerConnection::send_status(const Request& request, const Status& status) {
   if (is_suspending_ && absl::IsCancelled(status)) return cancelled_requests_.push_back(request);
+  if (is_read_header_sent_) {
+    // The protocol has no other way to report it.
+    spdlog::warn("closing an NBD connection: a read failed at offset {} after its reply began: {}",
+                 request.range.offset, get_message(status));
+    return drain();
+  }
   if (is_piece_pending_) return piece_status_.Update(status);
   const Command command = request.command;
   const std::uint64_t cookie = request.cookie;
@@ -482,6 +511,15 @@ void ServerConnection::send_status(const Request& request, const Status& status)
 
 void ServerConnection::send_data(const Request& request, std::span<Buffer> pieces) {
   if (request.range.length == 0) return send_status(request, {});
+  if (!is_read_header_sent_) {
+    if (is_piece_pending_ && needs_single_reply(request)) return;  // The first pass.
+    append_read_header(request);
+  }
+  if (!is_piece_pending_) is_read_header_sent_ = false;
+  for (Buffer& piece : pieces) flush_output(std::move(piece));
+}
+
+void ServerConnection::append_read_header(const Request& request) {
   if (negotiation_.has_structured_replies()) {
     append_chunk_header(ChunkType::kData, request.cookie,
                         sizeof(request.range.offset) + request.range.length);
@@ -489,7 +527,6 @@ void ServerConnection::send_data(const Request& request, std::span<Buffer> piece
   } else {
     append_integers(output_, kSimpleReplyMagic, ErrorCode::kNone, request.cookie);
   }
-  for (Buffer& piece : pieces) flush_output(std::move(piece));
 }
 
 void ServerConnection::send_extents(const Request& request, const BlockStatus& status) {

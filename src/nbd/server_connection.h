@@ -81,10 +81,13 @@ class ServerConnection final : private MemoryAccount::Waiter {
   // Does all that the limits allow. Every event ends with it.
   void advance();
   void advance_split_request();
+  // Also removes `piece` from the front of `next_request_`.
   void start_piece(Request piece);
+  void submit_piece(Request piece);
   void release_sent_replies();
   [[nodiscard]] bool reserve_memory(const Request& request);
   [[nodiscard]] bool is_waiting_for_size() const;
+  [[nodiscard]] bool needs_single_reply(const Request& request) const;
   void drop_next_request();
   void set_paused(bool is_paused);
   void close();
@@ -104,6 +107,7 @@ class ServerConnection final : private MemoryAccount::Waiter {
   void send_status(const Request& request, const Status& status);
   void send_data(const Request& request, std::span<Buffer> pieces);
   void send_extents(const Request& request, const BlockStatus& status);
+  void append_read_header(const Request& request);
   void append_chunk_header(ChunkType type, std::uint64_t cookie, std::size_t length);
   void flush_output(Buffer payload = {});
 
@@ -126,7 +130,11 @@ class ServerConnection final : private MemoryAccount::Waiter {
   // ordinary request, and the connection has no other one.
   bool is_splitting_ = false;
   bool is_piece_pending_ = false;
-  Status piece_status_;            // After an error, the remaining pieces are skipped.
+  Status piece_status_;  // After an error, the remaining pieces are skipped.
+  // For a split read with a single reply. See advance_split_request().
+  std::uint64_t checked_length_ = 0;
+  bool is_read_header_sent_ = false;
+
   std::size_t pending_count_ = 0;  // Requests that the volume holds.
   std::size_t pending_write_count_ = 0;
   std::list<PendingRead> pending_reads_;

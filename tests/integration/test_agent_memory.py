@@ -1,11 +1,19 @@
 """Stalled volumes that hold an agent thread's memory do not stop a healthy one."""
 
 import nbd
+import pytest
 
 from harness import MIB, connect_nbd, generate_data, poll_command
 from test_agent_upgrade import start_write
 
 STALLED_COUNT = 9  # With one read of 60 MiB each, they leave 8 MiB of the 512 MiB.
+
+
+def connect_with_replies(uri, is_structured):
+    handle = nbd.NBD()
+    handle.set_request_structured_replies(is_structured)
+    handle.connect_uri(uri)
+    return handle
 
 
 def fill_memory_pool(start_cluster):
@@ -24,10 +32,17 @@ def fill_memory_pool(start_cluster):
     return cluster, uri, handles
 
 
-def test_large_requests_complete_while_stalled_volumes_fill_the_pool(start_cluster):
+def test_large_simple_read_completes_while_stalled_volumes_fill_the_pool(start_cluster):
+    _, uri, stalled_handles = fill_memory_pool(start_cluster)
+    handle = connect_with_replies(uri, is_structured=False)
+    assert poll_command(handle, handle.aio_pread(nbd.Buffer(32 * MIB), 0), 5)
+
+
+@pytest.mark.parametrize("is_structured", [True, False], ids=["structured", "simple"])
+def test_large_requests_complete_while_stalled_volumes_fill_the_pool(start_cluster, is_structured):
     cluster, uri, stalled_handles = fill_memory_pool(start_cluster)
     cluster.cli.run("volume", "set-limits", "a/data", "--bandwidth", "8MiB/s")
-    handle = connect_nbd(uri)
+    handle = connect_with_replies(uri, is_structured)
     data = generate_data(32 * MIB)
     buffer = nbd.Buffer(len(data))
     for start in (lambda: start_write(handle, data, 100), lambda: handle.aio_pread(buffer, 100)):

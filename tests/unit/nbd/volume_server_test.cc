@@ -168,6 +168,15 @@ class FullPoolTest : public VolumeServerTest {
     stream->deliver(encode_request(Command::kWrite, kOffset, kLength) + std::string(kLength, 'x'));
   }
 
+  void start_read(bool is_structured = false) {
+    for (std::size_t offset = 0; offset < volume.content.size(); offset += 997)
+      volume.content[offset] = static_cast<char>(offset % 251);
+    stream->deliver(encode_handshake(is_structured));
+    stream->take_output();
+    stream->deliver(
+        encode_request(Command::kRead, kOffset, kLength, is_structured ? kCommandDontFragment : 0));
+  }
+
   static std::string encode_reply(ErrorCode code) {
     return encode_integers(kSimpleReplyMagic, code, std::uint64_t{7});
   }
@@ -197,6 +206,66 @@ TEST_F(FullPoolTest, ErrorOfOnePieceFailsTheWriteAndNoLaterRequest) {
   serve_requests(*stream, volume);
   EXPECT_EQ(output_, encode_reply(ErrorCode::kIo) + encode_reply(ErrorCode::kNone));
 }
+
+TEST_F(FullPoolTest, LargeSimpleReadHasOneHeaderAndTakesNoMemoryFromThePool) {
+  start_read();
+  stream->deliver(encode_request(Command::kFlush, 0, 0) + encode_request(Command::kRead, 0, 1));
+  for (int turn = 0; turn < 20; ++turn) {
+    serve_requests(*stream, volume, 1);
+    ASSERT_EQ(pool.get_used_size(), MemoryPool::kCapacity);
+  }
+  EXPECT_TRUE(output_ == encode_reply(ErrorCode::kNone) + volume.content.substr(kOffset, kLength) +
+                             encode_reply(ErrorCode::kNone) + encode_reply(ErrorCode::kNone) +
+                             volume.content[0]);
+}
+
+TEST_F(FullPoolTest, LargeUnfragmentedReadHasOneChunk) {
+  start_read(/*is_structured=*/true);
+  serve_requests(*stream, volume, 20);
+  EXPECT_TRUE(output_ == encode_integers(kStructuredReplyMagic, std::uint16_t{kChunkDone},
+                                         ChunkType::kData, std::uint64_t{7}, kLength + 8, kOffset) +
+                             volume.content.substr(kOffset, kLength));
+}
+
+TEST_F(FullPoolTest, ErrorInTheFirstPassOfASimpleReadFailsOnlyThatRead) {
+  start_read();
+  serve_requests(*stream, volume, 6);
+  volume.failure = absl::DataLossError("bad block");
+  serve_requests(*stream, volume, 1);
+  volume.failure = {};
+  stream->deliver(encode_write("new"));
+  serve_requests(*stream, volume);
+  EXPECT_EQ(output_, encode_reply(ErrorCode::kIo) + encode_reply(ErrorCode::kNone));
+}
+
+TEST_F(FullPoolTest, ErrorInTheSecondPassOfASimpleReadClosesTheConnection) {
+  start_read();
+  stream->deliver(encode_write("new"));
+  serve_requests(*stream, volume, 8);
+  volume.failure = absl::DataLossError("bad block");
+  serve_requests(*stream, volume);
+  EXPECT_TRUE(stream->is_closing);
+  EXPECT_TRUE(output_ ==
+              encode_reply(ErrorCode::kNone) + volume.content.substr(kOffset, kMiB - kOffset));
+}
+
+class FullPoolUpgradeTest : public FullPoolTest, public testing::WithParamInterface<int> {};
+
+TEST_P(FullPoolUpgradeTest, SuccessorContinuesASimpleReadAtAnyPiece) {
+  start_read();
+  serve_requests(*stream, volume, GetParam());
+  VolumeServer successor(process, pool, std::make_unique<FakeVolume>(), {"data"});
+  auto& next_volume = dynamic_cast<FakeVolume&>(successor.get_volume());
+  next_volume.content = volume.content;
+  FakeStream* client = pass_on_connection(*this, successor);
+  client->deliver(encode_request(Command::kFlush, 0, 0));
+  serve_requests(*client, next_volume, 20);
+  const std::string reply =
+      encode_reply(ErrorCode::kNone) + next_volume.content.substr(kOffset, kLength);
+  EXPECT_TRUE(output_ == reply + encode_reply(ErrorCode::kNone));
+}
+
+INSTANTIATE_TEST_SUITE_P(PieceCounts, FullPoolUpgradeTest, testing::Range(0, 15));
 
 TEST_F(FullPoolTest, SuccessorReportsTheErrorOfAPendingPiece) {
   start_write();
