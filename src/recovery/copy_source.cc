@@ -115,6 +115,8 @@ bool CopySource::is_obsolete() const {
 }
 
 bool CopySource::is_cutting_over() const {
+  // The seal's timeout is for slow progress, and writers need not wait for it on a hung target.
+  if (state_ != State::kComplete && link_->is_peer_disk_slow()) return false;
   return state_ >= State::kSealing && !is_obsolete() &&
          find_replica()->get_epoch() == sealed_epoch_;
 }
@@ -439,7 +441,7 @@ std::optional<ChunkSender::Piece> CopySource::take_marks() {
 bool CopySource::can_seal(const Replica& replica) const {
   return grant_.purpose() != pb::CopyGrant::STANDBY && has_grant() && !replica.is_sealed() &&
          context_.lease.covers_volume(replica.get_id(), context_.runtime.get_time()) &&
-         link_->get_state() == PeerLink::State::kUp;
+         link_->get_state() == PeerLink::State::kUp && !link_->is_peer_disk_slow();
 }
 
 bool CopySource::is_final_pass_short() const {

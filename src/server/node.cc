@@ -207,6 +207,11 @@ pb::NodeDescription Node::describe_node() const {
 bool Node::check_resigning() {
   const bool is_disk_slow = is_disk_slow_();
   pairs_.report_disk_state(is_disk_slow);
+  if (is_disk_slow) {
+    pb::PeerMessage notice;  // For the sources of copies.
+    notice.set_is_disk_slow(true);
+    inbound_recovery_.broadcast_message(notice);
+  }
   return is_disk_slow || is_stopping_;
 }
 

@@ -93,6 +93,31 @@ TEST_F(SlowDiskTest, CutoverOutlastsSlowFlushesOfItsSource) {
   EXPECT_FALSE(has_proposal(pb::Proposal::UNSEAL));
 }
 
+class HungTargetTest : public SlowDiskTest {
+ protected:
+  void SetUp() override {
+    SlowDiskTest::SetUp();
+    grant_copy(0, 2, pb::CopyGrant::MOVE, kGiB);
+    ASSERT_TRUE(world.run_until([&] { return find_replica(0)->is_sealed(); }, 10s));
+  }
+  void expect_prompt_unseal() {
+    ASSERT_TRUE(world.run_until([&] { return has_proposal(pb::Proposal::UNSEAL); }, 5s));
+    commit_epoch(0, 1, {0, 1});
+    const PendingWrite write = start_write(volume_, kBlock, 'b');
+    EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 1s));
+  }
+};
+
+TEST_F(HungTargetTest, SealIsGivenUpWhenItsProcessPauses) {
+  servers[2].process->pause();
+  expect_prompt_unseal();
+}
+
+TEST_F(HungTargetTest, SealIsGivenUpWhenItsDiskHangs) {
+  servers[2].medium->get_options().is_hung = true;
+  expect_prompt_unseal();
+}
+
 TEST_F(SlowDiskTest, RegistrationIsKeptAliveUntilTheDiskCountsAsHung) {
   int keepalive_count = 0;
   world.get_fabric().set_observer([&](const sim::SentFrame& sent) {
