@@ -137,6 +137,17 @@ def test_create_that_its_spread_group_forbids_purges_nothing(start_cluster):
     assert list_deleted_names(cluster) == names
 
 
+def test_deleted_volume_yields_its_servers_to_its_spread_group(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    create = ["volume", "create", "--zone", "a", "--spread-group", "db", "--size", MIB]
+    cluster.cli.run(*create, "db-1")
+    cluster.create_volume("other", MIB)
+    for name in ("other", "db-1"):
+        cluster.cli.run("volume", "delete", name)
+    cluster.cli.run(*create, "db-2")
+    assert list_deleted_names(cluster) == {"other"}
+
+
 def test_drain_purges_only_the_deleted_volumes_that_cannot_move(start_cluster):
     cluster = start_cluster(servers_per_zone=3, server_capacity="64MiB")
     names = [f"deleted-{index}" for index in range(5)]
