@@ -257,10 +257,9 @@ Status apply_undelete(pb::VolumeRecord& record, const pb::UndeleteVolume& undele
 // The other segments of a volume still have theirs. A fence completes with the promotion.
 Status start_promotion(pb::VolumeRecord& record) {
   if (!record.has_layout()) {
-    for (const auto kind : {pb::VolumeOperation::kResize, pb::VolumeOperation::kSnapshot,
-                            pb::VolumeOperation::kRevert}) {
-      remove_operation(record, kind);
-    }
+    remove_operation(record, pb::VolumeOperation::kResize);
+    remove_operation(record, pb::VolumeOperation::kRevert);
+    cancel_snapshot(record);
   }
   if (is_attached(record)) {
     fence_attachment(record, /*is_forced=*/true);

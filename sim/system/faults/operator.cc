@@ -21,6 +21,21 @@ void remove_absent_server(FaultContext& context, Host& /*target*/) {
   context.start_later(victim);
 }
 
+// After a power loss, the operator does not wait for the victim, which then returns after all.
+void promote_survivors(FaultContext& context, Host& /*target*/) {
+  using namespace std::chrono_literals;
+  context.damager.get_victim().mark_damaged();
+  for (const auto& server : context.zone.get_servers()) {
+    server->power_off();
+    if (server.get() != &context.damager.get_victim()) server->start();
+  }
+  for (const auto& restart_agent : context.workload.agent_restarters) restart_agent();
+  context.undo_after(context.random.draw_duration(3s, 6s), [&context] {
+    context.zone_operator.promote_survivors();
+    context.start_later(context.damager.get_victim());
+  });
+}
+
 void add_server(FaultContext& context, Host& /*target*/) {
   const ZoneOptions& options = context.zone.get_options();
   if (context.zone.get_servers().size() < options.server_count + 2) {
@@ -35,6 +50,10 @@ std::vector<FaultKind> list_operator_faults() {
           {.name = "server_loss", .inject = lose_server, .data_loss = DataLoss::kOnVictim},
           {.name = "forced_removal",
            .inject = remove_absent_server,
+           .frequency = 0.4,
+           .data_loss = DataLoss::kOnVictim},
+          {.name = "promotion",
+           .inject = promote_survivors,
            .frequency = 0.4,
            .data_loss = DataLoss::kOnVictim},
           {"added_server", add_server, /*needs_server=*/false, /*frequency=*/0.4}};
