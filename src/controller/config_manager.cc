@@ -9,6 +9,7 @@
 #include "controller/event_recording.h"
 #include "controller/removed_members.h"
 #include "controller/volume_policy.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
@@ -111,7 +112,13 @@ void ConfigManager::push_config(NodeId node_id, VolumeId id) {
 
 void ConfigManager::fence_segments(VolumeId id, Callback on_done) {
   CompletionCounter fences(std::move(on_done));
-  for (const pb::VolumeRecord* segment : zone_.volumes.list_segments(id)) {
+  // Unlike VolumeTable::list_segments(), this includes tombstones.
+  const pb::VolumeRecord* volume = zone_.volumes.find(id);
+  const std::uint64_t segment_count =
+      volume != nullptr && volume->has_layout() ? count_segments(volume->layout()) : 0;
+  for (std::uint64_t index = 0; index < segment_count; ++index) {
+    const pb::VolumeRecord* segment = zone_.volumes.find(id + index);
+    if (segment == nullptr) continue;
     for (const NodeId node_id :
          {NodeId(segment->primary_node_id()), NodeId(segment->mirror_node_id())}) {
       if (zone_.nodes.find(node_id) == nullptr) continue;

@@ -27,6 +27,7 @@ TEST_P(SnapshotDeletionTest, WaitsForTheLeaseOfASilentMemberOfALaterSegment) {
 
 INSTANTIATE_TEST_SUITE_P(SnapshotAndVolume, SnapshotDeletionTest,
                          testing::Values("change_snapshot {action: DELETE name: 's'}",
+                                         "delete_volume {is_restorable: true}",
                                          "delete_volume {}"));
 
 }  // namespace
