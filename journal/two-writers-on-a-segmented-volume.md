@@ -37,7 +37,8 @@ help if the rival's new segment is an unclaimed one. Now such a check is repeate
 
 To order simultaneous claims, each carries the time at which its client began, and a primary holds an earlier one for 5 s. A refusal was
 rejected, because a clock that had stepped back would then end a rightful writer. Claiming segment 0 first was rejected, because
-every first write would wait for that segment's second copy.
+every first write would wait for that segment's second copy. The queued claim of a paused client can arrive after those 5 s, so the client
+withdraws an old claim when it opens a new session, and verifies another segment first.
 
 ## Segments that were only claimed
 
@@ -47,8 +48,7 @@ segment that nobody had written then waited for its second copy. The members now
 ## Cost and limits
 
 The first write takes two round trips and a flush in every segment. It waits for a segment without a live copy, and for the second
-copy of a degraded one that may have another writer; [Segments](../docs/segments.md#one-writer) has the cases. A client that is paused for more than 5 s
-with a queued claim can end its successor. No write is lost then, but both clients fail.
+copy of a degraded one that may have another writer; [Segments](../docs/segments.md#one-writer) has the cases.
 
 ## Tests
 

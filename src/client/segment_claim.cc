@@ -44,9 +44,10 @@ void SegmentClaim::enter_phase(Phase phase) {
 }
 
 void SegmentClaim::begin_round() {
-  if (!has_segment(State::kComplete) || !has_segment(State::kUnclaimed)) return send_claims();
+  const State state = has_segment(State::kComplete) ? State::kComplete : State::kAnswered;
+  if (!has_segment(state) || !has_segment(State::kUnclaimed)) return send_claims();
   enter_phase(Phase::kVerifying);
-  probe_complete_segment(0);
+  probe_any_segment(state, 0);
 }
 
 void SegmentClaim::send_claims() {
@@ -69,20 +70,30 @@ void SegmentClaim::wait_for_claims() {
   timer_.start(is_ready ? Duration::zero() : kClaimReplyTimeout, [this] { start_check(); });
 }
 
+// A claim may have been answered or withdrawn during the round.
+void SegmentClaim::enter_idle_phase() {
+  enter_phase(Phase::kIdle);
+  const auto needs_round = [](const VolumeSession* session) {
+    const State state = session->get_claim_state();
+    return session->can_write() && (state == State::kAnswered || state == State::kUnclaimed);
+  };
+  if (std::ranges::any_of(sessions_, needs_round)) start();
+}
+
 void SegmentClaim::start_check() {
-  if (!has_segment(State::kAnswered)) return enter_phase(Phase::kIdle);
+  if (!has_segment(State::kAnswered)) return enter_idle_phase();
   enter_phase(Phase::kChecking);
   for (VolumeSession* session : sessions_) {
     if (session->get_claim_state() == State::kAnswered) checked_sessions_.push_back(session);
   }
-  has_segment(State::kComplete) ? probe_complete_segment(0) : probe_all_segments();
+  has_segment(State::kComplete) ? probe_any_segment(State::kComplete, 0) : probe_all_segments();
 }
 
 // One reply suffices: a successor writes only once it has claimed every segment that is kComplete
 // here. A request fails only if the attachment has ended.
-void SegmentClaim::probe_complete_segment(std::size_t first_index) {
+void SegmentClaim::probe_any_segment(State state, std::size_t first_index) {
   std::size_t index = first_index;
-  while (index < sessions_.size() && !sessions_[index]->is_claimed()) ++index;
+  while (index < sessions_.size() && sessions_[index]->get_claim_state() != state) ++index;
   if (index == sessions_.size()) return;
   VolumeSession& session = *sessions_[index];
   session.push_probe([this, number = phase_number_](const Status& status) {
@@ -91,7 +102,7 @@ void SegmentClaim::probe_complete_segment(std::size_t first_index) {
     phase_ == Phase::kVerifying ? send_claims() : finish_round();
   });
   timer_.start(session.get_stall_start() ? Duration::zero() : kClaimRetryDelay,
-               [this, index] { probe_complete_segment(index + 1); });
+               [this, state, index] { probe_any_segment(state, index + 1); });
   session.advance();
 }
 
@@ -118,8 +129,7 @@ void SegmentClaim::probe_all_segments() {
 
 void SegmentClaim::finish_round() {
   for (VolumeSession* session : checked_sessions_) session->complete_claim();
-  enter_phase(Phase::kIdle);
-  if (has_segment(State::kAnswered)) start();
+  enter_idle_phase();
   for (VolumeSession* session : sessions_) {
     session->push_snapshot_marker();
     session->advance();

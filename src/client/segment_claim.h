@@ -23,14 +23,14 @@ class SegmentClaim {
   // Begins a round, unless one runs.
   void start();
   void cancel();
-  // Call when a segment has become kAnswered.
+  // Call when a segment has become kAnswered, or kUnclaimed again.
   void handle_claim_reply();
   // See IoRequest.claim_unix_nanoseconds.
   [[nodiscard]] std::uint64_t get_unix_nanoseconds() const { return unix_nanoseconds_; }
 
  private:
-  // A client that already writes verifies that before it claims a segment that a resize has added.
-  // Otherwise one that has been superseded would supersede its successor there.
+  // A client verifies one of its earlier claims before it claims a further segment. Otherwise one
+  // that has been superseded would supersede its successor there.
   enum class Phase { kIdle, kStarting, kVerifying, kClaiming, kChecking };
 
   [[nodiscard]] bool has_segment(State state) const;
@@ -38,8 +38,9 @@ class SegmentClaim {
   void begin_round();
   void send_claims();
   void wait_for_claims();
+  void enter_idle_phase();
   void start_check();
-  void probe_complete_segment(std::size_t first_index);
+  void probe_any_segment(State state, std::size_t first_index);
   void probe_all_segments();
   void finish_round();
 

@@ -1,5 +1,7 @@
 #include "client/volume_locator.h"
 
+#include <algorithm>
+
 #include "common/injected_bug.h"
 
 namespace bulkhead {
@@ -8,6 +10,8 @@ namespace {
 constexpr double kFruitlessCallsPerSecond = 20;
 constexpr double kCallBurst = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(2);
+// Stalled volumes repeat their urgent queries, so the other priorities get a share of the calls.
+constexpr std::array<std::size_t, 8> kPreferredQueueIndexes{0, 0, 1, 0, 0, 1, 0, 2};
 
 }  // namespace
 
@@ -28,19 +32,29 @@ void VolumeLocator::locate(const std::shared_ptr<Query>& query, Priority priorit
   if (!timer_.is_pending()) send_queries();
 }
 
+// Null if there is none.
+VolumeLocator::Queue* VolumeLocator::select_queue() {
+  for (Queue& queue : queues_) {
+    while (!queue.empty() && queue.front().expired()) queue.pop_front();
+  }
+  Queue& preferred = queues_[kPreferredQueueIndexes[sent_count_ % kPreferredQueueIndexes.size()]];
+  if (!preferred.empty()) return &preferred;
+  const auto found = std::ranges::find_if_not(queues_, &Queue::empty);
+  return found != queues_.end() ? &*found : nullptr;
+}
+
 void VolumeLocator::send_queries() {
   const Time now = runtime_.get_time();
-  for (auto& queue : queues_) {
-    for (; !queue.empty(); queue.pop_front()) {
-      const auto query = queue.front().lock();
-      if (query == nullptr) continue;
-      const Duration delay = budget_.get_delay(now);
-      if (delay > Duration::zero() && !is_bug_injected("naive_recovery")) {
-        return timer_.start(delay, [this] { send_queries(); });
-      }
-      budget_.consume(1, now);
-      send_query(query);
+  while (Queue* queue = select_queue()) {
+    const Duration delay = budget_.get_delay(now);
+    if (delay > Duration::zero() && !is_bug_injected("naive_recovery")) {
+      return timer_.start(delay, [this] { send_queries(); });
     }
+    budget_.consume(1, now);
+    ++sent_count_;
+    const auto query = queue->front().lock();
+    queue->pop_front();
+    send_query(query);
   }
 }
 

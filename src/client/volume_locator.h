@@ -14,7 +14,7 @@ namespace bulkhead {
 // to a fixed rate, however many volumes wait.
 class VolumeLocator {
  public:
-  // Queries are sent in this order. A routine query expects no news.
+  // Most calls go to the first priority that has a query. A routine query expects no news.
   enum class Priority { kUrgent, kBackground, kRoutine };
 
   struct Query {
@@ -36,12 +36,16 @@ class VolumeLocator {
   }
 
  private:
+  using Queue = std::deque<std::weak_ptr<Query>>;
+
+  Queue* select_queue();
   void send_queries();
   void send_query(const std::shared_ptr<Query>& query);
 
   Runtime& runtime_;
   RpcClient<pb::ControllerRequest, pb::ControllerReply> controller_;
-  std::array<std::deque<std::weak_ptr<Query>>, 3> queues_;  // By priority.
+  std::array<Queue, 3> queues_;  // By priority.
+  std::size_t sent_count_ = 0;
   TokenBucket budget_;
   Timer timer_;
 };

@@ -26,6 +26,8 @@ constexpr std::uint64_t kMaxLocateDoublings = 3;
 // A stall is logged after this many intervals, and again whenever its length has doubled.
 constexpr std::uint64_t kFirstLoggedInterval = 4;
 constexpr Duration kRefusedAccessInterval = std::chrono::seconds(30);
+// A primary orders claims only for a few seconds.
+constexpr Duration kMaxClaimAge = std::chrono::seconds(1);
 constexpr Duration kMigrationCheckInterval = std::chrono::milliseconds(250);
 
 }  // namespace
@@ -351,6 +353,9 @@ void VolumeSession::advance_primary() {
   } else if (primary_->get_state() != State::kOpening && primary_->can_send()) {
     has_announced_abandoned_writes_ = has_abandoned_writes();
     barrier_check_number_.reset();
+    // A successor may have replaced the last session, and an old claim would supersede it.
+    is_claim_outdated_ |= claim_state_ == ClaimState::kPending &&
+                          context_.runtime.get_time() > claim_pushed_at_ + kMaxClaimAge;
     primary_->send_open(make_open());
   }
 }
@@ -362,8 +367,8 @@ void VolumeSession::prepare_segment_request(IoQueue::Request& request) {
     // The client's own probes of all segments would take the guest's turns.
     if (!request.is_probe)
       group_->charge_request(is_read ? request.range.length : request.payload.size());
-  } else if (!can_write()) {
-    // A live migration has taken the write access, so a request without effect replaces it.
+  } else if (!can_write() || (is_claim && is_claim_outdated_)) {
+    // A live migration or a successor may have taken the write access, so a probe replaces it.
     request = {.kind = pb::IoRequest::BLOCK_STATUS, .range = {0, kBlockSize}, .is_probe = true};
   } else if (is_claim) {
     request.claim_unix_nanoseconds = group_->get_claim().get_unix_nanoseconds();
@@ -395,12 +400,14 @@ void VolumeSession::push_snapshot_marker() {
 
 void VolumeSession::push_claim() {
   claim_state_ = ClaimState::kPending;
+  claim_pushed_at_ = context_.runtime.get_time();
+  is_claim_outdated_ = false;
   queue_.push_claim(
       [this, writer_id = writer_id_](const Status& status, const pb::IoReply&, const Buffer&) {
         if (!status.ok()) return;
         ++answered_marker_count_;
         if (writer_id != writer_id_) return;  // A live migration has voided the claim.
-        claim_state_ = ClaimState::kAnswered;
+        claim_state_ = is_claim_outdated_ ? ClaimState::kUnclaimed : ClaimState::kAnswered;
         group_->get_claim().handle_claim_reply();
       });
 }
@@ -505,14 +512,18 @@ void VolumeSession::locate_if_due() {
 }
 
 void VolumeSession::locate_members() {
+  // A request must not wait for a background query.
+  if (query_ != nullptr && !query_->is_sent && !is_query_urgent_ && !queue_.is_empty())
+    query_.reset();
   if (query_ != nullptr || progress_timer_.is_pending()) return;
   const std::uint64_t interval_count = std::min(locate_count_, kBackgroundLocateIntervals);
   progress_timer_.start(draw_jitter(context_.runtime, kProgressInterval) * interval_count, [this] {
     if (attachment_.controllers.empty()) return;
     query_ = make_query();
     query_->on_done = [this](const Result<pb::VolumeConfig>& config) { handle_located(config); };
+    is_query_urgent_ = !queue_.is_empty();
     context_.get_locator(attachment_.zone, attachment_.controllers)
-        .locate(query_, /*is_urgent=*/!queue_.is_empty());
+        .locate(query_, is_query_urgent_);
   });
 }
 

@@ -146,6 +146,8 @@ class VolumeSession final : private NodeLink::Subscriber {
 
   std::uint64_t passed_snapshot_id_ = 0;  // The segment needs no cut up to this id.
   ClaimState claim_state_ = group_ == nullptr ? ClaimState::kComplete : ClaimState::kUnclaimed;
+  Time claim_pushed_at_;
+  bool is_claim_outdated_ = false;  // The pending one. A probe is sent in its place.
   bool has_marker_ = false;
   std::uint64_t answered_marker_count_ = 0;  // And claims.
 

@@ -1,12 +1,14 @@
 """A segmented volume has one writer, although each of its pairs keeps its own writer number."""
 
+import time
+
 import nbd
 import pytest
 
 from harness import MIB, connect_nbd, poll_command, read_range, wait_until, write_range
 from harness.api import Api
 from test_agent_upgrade import start_write
-from test_attachment_identity import call_agent
+from test_attachment_identity import call_agent, list_attachments
 from test_segments import create_segmented_volume
 
 
@@ -99,6 +101,27 @@ def test_successor_writes_nothing_until_it_has_claimed_a_degraded_segment(start_
         "agent-2", *[process.name for process in cluster.list_processes("controller")])
     cluster.resume_processes("agent-1")
     assert not is_acknowledged(first, start_write(first, b"stale", 0), 10)
+
+
+def test_queued_claim_of_a_paused_client_does_not_end_its_successor(start_cluster):
+    cluster, uris = share_attachment(start_cluster)
+    cluster.cli.run("recovery", "pause", "--zone", "a")
+    cluster.cli.run("volume", "resize", "db", "--size", 16 * MIB)
+    first, second = map(connect_nbd, uris)
+    segments = cluster.get_volume("db")["segments"]
+    server = segments[0]["mirror"]
+    offset = find_other_segment(segments, server)["offset"]
+    cluster.kill_processes(server)
+    cluster.wait_for_health("db", "degraded")
+    write_range(first, b"first", offset)
+    cluster.pause_processes("agent-1")
+    write_range(second, b"second", offset)
+    cluster.start_processes(server)
+    write_range(second, b"second", 0)
+    time.sleep(6)  # For 5 s, the primary itself holds a claim that began earlier.
+    cluster.resume_processes("agent-1")
+    wait_until(lambda: not list_attachments(cluster), "the first agent drops the attachment")
+    assert all(can_write(second, entry["offset"]) for entry in segments)
 
 
 def test_one_of_two_clients_that_begin_at_once_keeps_writing(start_cluster):

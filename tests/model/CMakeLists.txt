@@ -36,6 +36,16 @@ add_model_controls(replication MACROS NODE_COUNT=2 CLIENT_COUNT=2 BUGS
 add_model_test(writers departures holds)
 add_model_controls(writers BUGS READ_UNSETTLED NO_WRITER_FLUSH NO_WRITER_ON_MIRROR)
 
+add_model_test(succession old_disk holds)
+add_model_controls(succession BUGS SKIP_CONTROLLER IGNORE_MIN_NUMBER IGNORE_LOCK)
+
+add_model_test(segments two_clients holds)
+add_model_controls(segments BUGS SKIP_UNCLAIMED_SEGMENTS SKIP_CLAIMED_SEGMENTS SKIP_LATE_CHECK
+                   COUNT_CLAIM_DURING_CHECK)
+
+add_model_test(barrier absent_source holds)
+add_model_controls(barrier BUGS READ_WITHOUT_SESSION REUSE_CHECK IGNORE_EXIT)
+
 add_model_test(relay two_relays holds MAX_SYNC_COUNT=5)
 add_model_test(relay witness fails WITNESS=1)
 add_model_controls(relay BUGS ACCEPT_DELAYED_SYNC STALE_SYNC_ID EVICT_ON_OPEN KEEP_PAIRING)

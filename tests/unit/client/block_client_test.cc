@@ -59,6 +59,7 @@ class BlockClientTest : public testing::Test {
     pb::ControllerRequest request;
     ASSERT_TRUE(frame.parse_into(request));
     ++locate_count_;
+    located_ids_.insert(request.volume().volume_id());
     pb::ControllerReply reply;
     reply.set_request_id(request.request_id());
     if (located_.ok()) {
@@ -109,6 +110,7 @@ class BlockClientTest : public testing::Test {
   std::vector<std::unique_ptr<Connection>> controller_peers_;
   Result<pb::VolumeConfig> located_ = absl::UnavailableError("no leader");
   std::size_t locate_count_ = 0;
+  std::set<std::uint64_t> located_ids_;
   sim::Process host_{world_, {Role::kAgent, "", "host"}};
   BlockClient client_{host_, host_};
   std::unique_ptr<ResumableVolume> volume_;
@@ -462,6 +464,20 @@ TEST_F(BlockClientTest, IdleVolumeThatHasSentNoRequestFollowsItsMoves) {
   volume_->restore_idle_session();
   world_.run_for(1s);
   EXPECT_EQ(third_.get_count(Body::kOpen), 1);
+}
+
+TEST_F(BlockClientTest, StalledVolumesDoNotStarveTheQueriesOfAnIdleOne) {
+  spdlog::set_level(spdlog::level::err);
+  first_.process.crash();
+  second_.process.crash();
+  std::vector<std::unique_ptr<AttachedVolume>> volumes;
+  for (VolumeId id = VolumeId(2); id < 200; ++id) {
+    volumes.push_back(open_volume(id));
+    volumes.back()->write(0, make_data(kBlockSize, 1), record_write());
+  }
+  world_.run_for(10s);
+  volume_->restore_idle_session();
+  EXPECT_TRUE(world_.run_until([&] { return located_ids_.contains(1); }, 1s));
 }
 
 TEST_F(BlockClientTest, BadBlockOfASnapshotHoldsUpNoOtherRead) {
