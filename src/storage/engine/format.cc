@@ -40,7 +40,7 @@ Checksum compute_superblock_checksum(Superblock superblock) {
   static_assert(sizeof(Superblock) <= 512);
   std::size_t size = offsetof(Superblock, pool_shard_count);
   if (superblock.pool_shard_count != 0) size = offsetof(Superblock, abandoned_lineage_ids);
-  if (superblock.abandoned_lineage_ids != Superblock::LineageIds()) size = sizeof(Superblock);
+  if (std::ranges::max(superblock.abandoned_lineage_ids) != 0) size = sizeof(Superblock);
   return compute_checksum(view_bytes(superblock).substr(0, size));
 }
 

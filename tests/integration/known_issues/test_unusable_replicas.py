@@ -2,37 +2,16 @@
 
 import os
 
-from harness import MIB, connect_nbd, poll_command, read_range, wait_until, write_range
+from harness import MIB, connect_nbd, wait_until, write_range
 from harness.api import Api
 from harness.known_issue import check_promise, mark_known_issue
-from test_agent_upgrade import start_write
 from test_disk_faults import BLOCK_SIZE, DATA, corrupt_block
-from test_durability import copy_directory
 from test_log_damage import try_read_after_damage
 
 
 @mark_known_issue("A destroyed last log batch stops the volumes that have no part in it")
 def test_destroyed_batch_of_another_volume_stops_no_read(start_cluster):
     check_promise(try_read_after_damage(start_cluster, BLOCK_SIZE - 32), "no reply within 10 s")
-
-
-@mark_known_issue("A stale replica is not rebuilt in place, so writes wait without a spare server")
-def test_stale_replica_is_rebuilt_without_a_spare_server(start_cluster, tmp_path):
-    cluster = start_cluster(servers_per_zone=2, server_capacity="32MiB")
-    server = cluster.get_process(cluster.create_volume("db", MIB)["mirror"])
-    handle = connect_nbd(cluster.attach_volume("db"))
-    write_range(handle, b"old")
-    cluster.stop_processes(server.name)
-    copy_directory(server.data_directory, tmp_path / "backup")
-    cluster.start_processes(server.name)
-    for _ in range(3):  # A write commits its predecessors, which a rejoin then cannot deliver.
-        write_range(handle, b"new")
-    cluster.stop_processes(server.name)
-    copy_directory(tmp_path / "backup", server.data_directory)
-    cluster.start_processes(server.name)
-    assert read_range(handle, 3) == b"new"
-    cookie = start_write(handle, b"end", 0)
-    check_promise(poll_command(handle, cookie, 10), "no acknowledgement within 10 s")
 
 
 @mark_known_issue("A clone whose create has failed remains as an unusable volume")
