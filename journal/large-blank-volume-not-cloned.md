@@ -8,4 +8,6 @@
 
 **Wrong guess.** Marking it unreserved seemed to be all. But the store evicts an unreserved replica when it is full, and aborts if the server has none to evict. One with a snapshot therefore does not count as evictable, and gets its snapshot before it gives up its reservation.
 
-**Test.** `test_large_blank_volume_is_cloned_onto_empty_servers` in `test_snapshot_refusals.py`.
+**A bug in the first fix.** The store let any replica with snapshots and a blank head give up its reservation. The simulator found in one of 2,500 seeds that a former member which becomes a standby looks the same, and its first copied block then aborted the server. A staged origin is now told apart by the sequence number 0 of its snapshot.
+
+**Tests.** `UnreservedReplicaTest.OnlyAnOriginIsUnreservedWithASnapshot`, and `test_large_blank_volume_is_cloned_onto_empty_servers` in `test_snapshot_refusals.py`.

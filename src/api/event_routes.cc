@@ -32,6 +32,8 @@ std::string describe_cause(const pb::EventPage::Entry& entry) {
       return "it was planned, as for a drain, maintenance or rebalancing";
     case Event::SLOW_MEMBER:
       return "a member's disk or link was slow";
+    case Event::SNAPSHOT_SPACE:
+      return "a member lacked the space to keep the data of a snapshot";
     case Event::NEW_SESSION:
       return "the client had lost its connection to the primary";
     default:

@@ -140,8 +140,9 @@ bool SnapshotFetch::add_image(const pb::CutReply::List& list) {
   snapshot_.set_is_partial(image_.pair_id != snapshot_.cut_id() ||
                            !is_bug_injected("clone_partial_origin"));
   // What the holder has beyond this replica was reserved for a resize, and is zero.
+  // The sequence number 0 marks a staged origin, which the holder may be.
   return context_.index
-      .add_snapshot(base, snapshot_, Sequence(list.sequence()),
+      .add_snapshot(base, snapshot_, Sequence(std::max<std::uint64_t>(list.sequence(), 1)),
                     std::min(list.size_bytes(), stored->size))
       .ok();
 }

@@ -102,7 +102,7 @@ void SnapshotManager::stage_origin(const pb::OriginRequest& request) {
         !context_.store.create_replica(id, request.size_bytes(), record.SerializeAsString()).ok()) {
       return;
     }
-    // Only a replica with a snapshot is unreserved without being evictable.
+    // A snapshot with the sequence number 0 lets the replica be unreserved without being evictable.
     pb::HeldSnapshot snapshot;
     snapshot.set_snapshot_id(1);
     snapshot.set_cut_id(request.cut_id());

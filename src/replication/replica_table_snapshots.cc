@@ -70,7 +70,12 @@ bool ReplicaTable::append_snapshot_record(Replica& replica, const pb::SnapshotRe
     const Status status = store_.revert_replica({id, SnapshotId(record.snapshot_id())});
     BULKHEAD_CHECK(status.ok(), "pair {:016x}: {}", id, get_message(status));
   } else if (record.revert_number() == 0) {
+    // A snapshot has its replica's size, which must not include the reservation of a resize.
+    const std::uint64_t reserved_size = replica.get_stored().size;
+    store_.shrink_replica(id, replica.get_config().size_bytes());
     replica.snapshot_refusal_ = cut_snapshot(replica, record);
+    if (replica.get_stored().size < reserved_size && !store_.grow_replica(id, reserved_size).ok())
+      resize_replica(replica, Eviction::kAllCandidates);
   }
   // A refusal takes its sequence number too.
   if (replica.get_stored().last_sequence < record.sequence()) store_.write_zeros(id, {});
@@ -91,8 +96,9 @@ pb::SnapshotRefusal ReplicaTable::cut_snapshot(const Replica& replica,
   pb::HeldSnapshot snapshot;
   snapshot.set_snapshot_id(record.snapshot_id());
   snapshot.set_cut_id(record.cut_id());
-  return snapshots_.create_snapshot(replica.get_id(), snapshot).ok() ? pb::SNAPSHOT_NOT_REFUSED
-                                                                     : pb::SNAPSHOT_NO_SPACE;
+  const Status status = snapshots_.create_snapshot(replica.get_id(), snapshot);
+  if (status.ok()) return pb::SNAPSHOT_NOT_REFUSED;
+  return absl::IsOutOfRange(status) ? pb::SNAPSHOT_NO_SLOT : pb::SNAPSHOT_NO_SPACE;
 }
 
 pb::SnapshotRefusal ReplicaTable::check_revert(const Replica& replica,

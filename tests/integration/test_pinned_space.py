@@ -8,6 +8,7 @@ from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until
 from harness.nbd_client import poll_command
 from harness.placement import disable_optional_copies, limit_placement
 from harness.zone_load import list_servers
+from test_activity import list_events
 
 BLOCK = generate_data(4 * KIB)
 
@@ -88,3 +89,21 @@ def test_cached_copy_that_a_clone_pins_is_no_free_space(start_cluster):
     time.sleep(1)  # For the servers' next reports.
     # No server has more than 24 MiB free, unless its clone is taken to pin nothing.
     cluster.cli.run_failing("volume", "create", "new", "--zone", "a", "--size", 32 * MIB)
+
+
+def test_events_name_a_wait_for_snapshot_space(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    handle = create_snapshotted_volume(cluster, 40 * MIB)
+    cookie = handle.aio_trim(40 * MIB, 0)
+    assert not poll_command(handle, cookie, 8)
+    cluster.cli.run("snapshot", "delete", "db@one")
+    assert poll_command(handle, cookie, 60)
+
+    def list_long_stalls():
+        return [event for event in list_events(cluster, "--volume", "db")
+                if event["kind"] == "stall" and event["duration_seconds"] >= 5]
+
+    wait_until(list_long_stalls, "the stall is reported")
+    events = list_events(cluster, "--volume", "db")
+    assert "snapshot_space" in {event["cause"] for event in events}
+    assert "slow_member" not in {event["cause"] for event in list_long_stalls()}

@@ -1,9 +1,11 @@
 """Snapshots, reverts, clones and moves are refused if they do not fit, and only then."""
 
-from harness import (MIB, connect_nbd, generate_data, poll_command, read_range,
+from harness import (MIB, connect_nbd, generate_data, poll_command, read_range, wait_until,
                      write_range)
-from harness.placement import disable_optional_copies
+from harness.api import Api
+from harness.placement import disable_optional_copies, limit_placement
 from harness.retrying_api import RetryingApi
+from harness.zone_load import list_servers
 
 VOLUMES = "/v1/zones/a/volumes"
 FIRST_PAIR = ["a-server-1", "a-server-2"]
@@ -31,6 +33,36 @@ def test_revert_of_a_trimmed_volume_needs_no_space(start_cluster):
     handle.shutdown()
     cluster.cli.run("volume", "detach", "db")
     check_has_space(api.send("POST", f"{VOLUMES}/db/snapshots/one/revert"))
+
+
+def test_clone_fits_after_a_cancelled_resize(start_cluster):
+    cluster = start_cluster(server_capacity="1GiB")
+    api = RetryingApi.load(cluster.config_path)
+    disable_optional_copies(cluster)
+    with limit_placement(cluster, FIRST_PAIR):
+        volume = api.call("POST", VOLUMES,
+                          {"name": "db", "size_bytes": MIB, "segment_size_bytes": 600 * MIB})
+    with limit_placement(cluster, SECOND_PAIR):
+        cluster.create_volume("filler", 300 * MIB)
+
+    def try_resize():
+        response = Api.send(api, "PATCH", f"{VOLUMES}/db", {"size_bytes": 1200 * MIB})
+        assert response.status >= 400, response.body
+        return response.error_code in ("pending", "zone_full") and response.error_code
+
+    def start_pending_resize():
+        """Fails if placement notices the pause before it places the second segment."""
+        cluster.resume_processes(*SECOND_PAIR)
+        wait_until(lambda: all(server["is_up"] for server in list_servers(cluster).values()),
+                   "all servers are up", 60)
+        cluster.pause_processes(*SECOND_PAIR)
+        return wait_until(try_resize, "the resize is pending or refused", 60) == "pending"
+
+    wait_until(start_pending_resize, "the resize is pending", 120)
+    api.call("POST", f"{VOLUMES}/db/snapshots", {"name": "one"})
+    api.call("PATCH", f"{VOLUMES}/db", {"size_bytes": MIB})
+    check_has_space(send_clone_request(api, volume, "clone"))  # No other server can take it.
+    cluster.resume_processes(*SECOND_PAIR)
 
 
 def test_large_blank_volume_is_cloned_onto_empty_servers(start_cluster):

@@ -63,6 +63,15 @@ Status make_unreserved_error(PairId id) {
                     format_volume_id(id));
 }
 
+// It only holds a cut for future clones. The snapshots of a volume have a sequence number.
+bool is_staged_origin(const Lineage& lineage) {
+  return std::ranges::all_of(lineage.get_images(), [](const auto& entry) {
+    const Image& image = entry.second;
+    return entry.first == kHeadSlot ? image.counts.row_chunk_count == 0
+                                    : image.snapshot.sequence == 0;
+  });
+}
+
 ChunkRange find_chunks(ByteRange range) {
   if (range.length == 0) return {};
   return {static_cast<std::uint32_t>(range.offset / kChunkSize),
@@ -182,10 +191,8 @@ Status Catalog::validate_record(const Record& record) const {
   const StoredReplica& stored = replica->stored;
   switch (record.type) {
     case RecordType::kGrowReplica:
-      // Only one that holds a cut for future clones, and has never been written, may be both.
       if (record.sequence != 0 && replica->lineage->get_images().size() > 1 &&
-          (stored.last_sequence != 0 ||
-           get_image(record.pair_id).get_image().counts.row_chunk_count > 0)) {
+          !is_staged_origin(*replica->lineage)) {
         return make_unreserved_error(record.pair_id);
       }
       return validate_size(stored, record.range.length, record.sequence == 0);

@@ -8,9 +8,8 @@ import nbd
 from harness import MIB, connect_nbd, generate_data, poll_command, wait_until, write_range
 from harness.known_issue import check_promise, mark_known_issue, repeat_for
 from harness.zone_load import attach_volumes
-from test_activity import list_events
 from test_agent_upgrade import start_write
-from test_pinned_space import BLOCK, create_snapshotted_volume
+from test_pinned_space import BLOCK
 
 
 def get_resident_bytes(pid):
@@ -59,20 +58,3 @@ def test_waiting_writes_leave_their_connection_to_a_write_that_needs_no_space(st
     wait_for_space_wait(cluster, handle)
     check_promise(poll_command(handle, start_write(handle, BLOCK, 108 * MIB), 8),
                   "a write to a blank chunk has waited 8 s")
-
-
-@mark_known_issue("The events blame a wait for snapshot space on a slow disk or link")
-def test_events_do_not_blame_a_member_for_a_wait_for_snapshot_space(start_cluster):
-    for _ in range(3):  # A reconnection during the wait gives the stall another cause.
-        cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
-        handle = create_snapshotted_volume(cluster, 40 * MIB)
-        cookie = handle.aio_trim(40 * MIB, 0)
-        wait_for_space_wait(cluster, handle)
-        assert not poll_command(handle, cookie, 6)
-        cluster.cli.run("snapshot", "delete", "db@one")
-        assert poll_command(handle, cookie, 60)
-        for _ in repeat_for(15):
-            for event in list_events(cluster, "--volume", "db"):
-                check_promise(event["cause"] != "slow_member" or event["duration_seconds"] < 5,
-                              event["description"])
-        cluster.stop()

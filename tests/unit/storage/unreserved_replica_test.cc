@@ -42,6 +42,23 @@ TEST_F(UnreservedReplicaTest, StaysUnreservedThroughReplayAndCheckpoint) {
   EXPECT_TRUE(absl::IsFailedPrecondition(store->set_replica_reserved(kStandbyId, false)));
 }
 
+TEST_F(UnreservedReplicaTest, OnlyAnOriginIsUnreservedWithASnapshot) {
+  SimulatedStore store(kChunkCount * kChunkSize);
+  ASSERT_TRUE(store.open().ok());
+  const std::uint64_t size = kChunkCount / 2 * kChunkSize;
+  ASSERT_TRUE(store->create_replica(kStandbyId, size, "").ok());
+  ASSERT_TRUE(
+      store->add_snapshot(kStandbyId, {.id = SnapshotId(1), .sequence = Sequence(7), .size = size})
+          .ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(store->set_replica_reserved(kStandbyId, false)));
+  store->delete_snapshot({kStandbyId, SnapshotId(1)});
+  ASSERT_TRUE(store->add_snapshot(kStandbyId, {.id = SnapshotId(1), .size = size}).ok());
+  ASSERT_TRUE(store->set_replica_reserved(kStandbyId, false).ok());
+  store.flush();
+  ASSERT_TRUE(store.restart().ok());
+  EXPECT_EQ(store->get_provisioned_bytes(), 4 * kChunkSize);
+}
+
 TEST_F(UnreservedReplicaTest, IsEvictedOnlyWhenAWriteLacksSpaceAlsoAcrossPowerLosses) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
