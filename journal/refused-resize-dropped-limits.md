@@ -4,7 +4,7 @@
 
 **Cause.** The limits were committed with the resize, so they applied only if it failed after that commit.
 
-**Fix.** After a final refusal for space or quota, the controller commits the limits alone, without the call's key, so that a
+**Fix.** After a final refusal for space or quota, the controller commits the limits alone, under [a key of their own](repeated-resize-restored-old-limits.md), so that a
 repetition tries the resize again. After a 503 it commits nothing, since a repetition with the same revision must still work.
 
 **Cost.** One more commit for such a call.

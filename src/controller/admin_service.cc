@@ -431,11 +431,7 @@ void AdminService::refuse_growth(const AdminCallPointer& call, const Status& err
   const auto repeat = [this, call, error] { refuse_growth(call, error); };
   if (configs_.is_changing(id)) return configs_.run_when_idle(id, repeat);
   if (!is_propagated(zone_.volumes, **current)) return segments_.run_when_propagated(id, repeat);
-  Request limits_request = request;
-  limits_request.clear_idempotency_key();  // Its repetition must try the resize again.
-  limits_request.clear_update_volume();
-  *limits_request.mutable_update_volume()->mutable_limits() = request.update_volume().limits();
-  auto planned = plan_change(**current, limits_request, "");
+  auto planned = plan_change(**current, make_limits_request(request), "");
   if (!planned.ok()) return reply_after_confirmation(call, planned.status());
   if (!planned->has_value()) return reply_after_confirmation(call, error);
   write_limiter_.charge_request(request, **planned, zone_.feature_level, runtime_.get_time());
@@ -462,6 +458,12 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
                          "the resize was rolled back, cancelled or replaced, and volume {} has {}: "
                          "repeat it with a new idempotency key",
                          record.name(), format_size(get_volume_size(record)));
+    }
+    if (request.has_attach_volume() && find_caller_role(record, request) == ClientRole::kNone) {
+      reply = make_error(StatusCode::kAborted,
+                         "a later call has ended this attachment of volume {}: repeat the attach "
+                         "with a new idempotency key",
+                         record.name());
     }
     auto send_reply = [this, call, has_committed, reply = std::move(reply)] {
       has_committed ? call->send_reply(reply) : reply_after_confirmation(call, reply);

@@ -208,9 +208,21 @@ Status apply_attributes(pb::VolumeRecord& record, const pb::UpdateVolume& update
   return check_name("volume name", update.name());
 }
 
+// An earlier attempt of `request` may have applied its limits alone. The key of `request` then
+// replaces the derived one, so that one call displaces only one remembered key.
+Status apply_limits(pb::VolumeRecord& record, const pb::ControllerRequest& request) {
+  auto& fingerprints = *record.mutable_request_fingerprints();
+  const auto applied =
+      std::ranges::find(fingerprints, compute_request_fingerprint(make_limits_request(request)));
+  if (applied == fingerprints.end())
+    return set_limits(record, request, request.update_volume().limits());
+  fingerprints.erase(applied);
+  return {};
+}
+
 Status apply_update(pb::VolumeRecord& record, const pb::ControllerRequest& request) {
   const pb::UpdateVolume& update = request.update_volume();
-  if (update.has_limits()) BULKHEAD_RETURN_IF_ERROR(set_limits(record, request, update.limits()));
+  if (update.has_limits()) BULKHEAD_RETURN_IF_ERROR(apply_limits(record, request));
   BULKHEAD_RETURN_IF_ERROR(apply_attributes(record, update));
   if (!update.has_size_bytes()) return {};
   BULKHEAD_RETURN_IF_ERROR(check_size("size_bytes", update.size_bytes()));
@@ -415,6 +427,18 @@ std::uint64_t compute_request_fingerprint(const pb::ControllerRequest& request) 
                                          request.idempotency_key()));
 }
 
+pb::ControllerRequest make_limits_request(pb::ControllerRequest request) {
+  const pb::IoLimits limits = request.update_volume().limits();
+  request.clear_update_volume();
+  *request.mutable_update_volume()->mutable_limits() = limits;
+  // A caller's key is an HTTP header's value, so it has no line feed.
+  if (!request.idempotency_key().empty()) {
+    request.set_idempotency_key(fmt::format("{}\n{}:{}", request.idempotency_key(), limits.iops(),
+                                            limits.bytes_per_second()));
+  }
+  return request;
+}
+
 Status set_segment_size(pb::VolumeRecord& record, std::uint64_t volume_size,
                         std::uint64_t segment_size) {
   if (segment_size == 0) return {};
@@ -601,7 +625,11 @@ ClientRole find_caller_role(const pb::VolumeRecord& record, const pb::Controller
   if (request.has_attach_volume()) {
     const pb::AttachVolume& attach = request.attach_volume();
     if (is_migration_peer(record, attach)) return ClientRole::kMigrationPeer;
-    return attach.host() == record.attached_host() ? ClientRole::kHolder : ClientRole::kNone;
+    // Only the host identifies an attachment without an agent id.
+    const bool is_anonymous_holder = is_attached(record) && get_agent_id(record).empty() &&
+                                     attach.host() == record.attached_host();
+    return is_holder(record, attach) || is_anonymous_holder ? ClientRole::kHolder
+                                                            : ClientRole::kNone;
   }
   const pb::LocateVolume& locate = request.locate_volume();
   return locate.attachment_number() <= record.attachment_number()

@@ -53,6 +53,9 @@ std::uint64_t compute_revision(const pb::VolumeRecord& record);
 std::string get_agent_id(const pb::VolumeRecord& record);
 // Whether `request` is a delete that does not ask for a purge.
 bool is_restorable_deletion(const pb::ControllerRequest& request);
+// Only the limits of an update, under a derived idempotency key. A repetition of `request` then
+// tries the rest again, and does not apply the limits twice.
+pb::ControllerRequest make_limits_request(pb::ControllerRequest request);
 bool has_applied_request(const pb::VolumeRecord& record, std::uint64_t fingerprint);
 // For a locate, or an attach that has been applied. kNone for any other request.
 ClientRole find_caller_role(const pb::VolumeRecord& record, const pb::ControllerRequest& request);
