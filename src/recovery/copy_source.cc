@@ -248,7 +248,7 @@ void CopySource::begin_copy(Replica& replica) {
   begin.set_committed_sequence(replica.get_stored().committed_sequence);
   begin.set_oldest_listable_sequence(replica.get_stored().oldest_listable_sequence);
   if (grant_.purpose() == pb::CopyGrant::MOVE)
-    begin.set_pinned_bytes(context_.store.get_pinned_bytes(pair_id_));
+    begin.set_pinned_bytes(context_.store.compute_snapshot_sizes(pair_id_).copy_pinned_bytes);
   begin.set_has_proof(replica.get_integrity() == Integrity::kProven);
   if (grant_.purpose() == pb::CopyGrant::REMIRROR) {
     pb::BeginCopy::Remirror& remirror = *begin.mutable_remirror();

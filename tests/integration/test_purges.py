@@ -255,3 +255,31 @@ def test_concurrent_creates_of_a_spread_group_purge_only_for_the_one_that_fits(s
     with ThreadPoolExecutor(6) as executor:
         assert sorted(executor.map(create_member, range(6))) == [201] + [507] * 5
     assert len(list_deleted_names(cluster)) == 6
+
+
+def test_remirror_that_is_making_room_purges_deleted_volumes(start_cluster):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="128MiB", shards=1)
+    disable_optional_copies(cluster)
+    cluster.create_volume("db", 120 * MIB)
+    names = [f"small-{index}" for index in range(3)]
+    for name in names:
+        cluster.create_volume(name, 16 * MIB)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, generate_data(4 * KIB))
+    time.sleep(REPORT_SECONDS)
+    cluster.kill_processes(cluster.get_volume("db")["mirror"])
+    cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(4 * KIB)), 0)
+    wait_until(lambda: "making_room" in str(cluster.cli.run("volume", "explain", "db")),
+               "placement clears a server", 60)
+    for name in names:
+        cluster.cli.run("volume", "delete", name)
+    assert poll_command(handle, cookie, 10)  # Placement gives up a clearing after 15 s.
+
+
+def test_server_list_includes_what_snapshots_pin(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="64MiB")
+    handle = create_written_volume(cluster, "db", 8 * MIB)
+    cluster.cli.run("snapshot", "create", "db@one")
+    write_range(handle, generate_data(8 * MIB, 1))
+    wait_until(lambda: all(server["provisioned_bytes"] == 16 * MIB
+                           for server in list_servers(cluster).values()), "16 MiB are provisioned")

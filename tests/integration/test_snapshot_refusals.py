@@ -1,5 +1,7 @@
 """Snapshots, reverts, clones and moves are refused if they do not fit, and only then."""
 
+import contextlib
+
 from harness import (MIB, connect_nbd, generate_data, poll_command, read_range, wait_until,
                      write_range)
 from harness.api import Api
@@ -75,3 +77,37 @@ def test_large_blank_volume_is_cloned_onto_empty_servers(start_cluster):
     check_has_space(send_clone_request(api, volume, "clone"))
     assert read_range(connect_nbd(cluster.attach_volume("clone")), 2 * MIB) == (
         generate_data(MIB) + bytes(MIB))
+
+
+def test_drain_keeps_the_snapshot_of_a_clone_healthy(start_cluster):
+    size = 32 * MIB
+    cluster = start_cluster(server_capacity="128MiB")
+    api = RetryingApi.load(cluster.config_path)
+    disable_optional_copies(cluster)
+    with limit_placement(cluster, SECOND_PAIR):
+        cluster.create_volume("filler", 75 * MIB)  # Leaves room for the clone alone.
+    with limit_placement(cluster, FIRST_PAIR):
+        image = cluster.create_volume("image", size)
+        write_range(connect_nbd(cluster.attach_volume("image")), generate_data(size))
+        api.call("POST", f"{VOLUMES}/image/snapshots", {"name": "one"})
+        assert send_clone_request(api, image, "db").status < 300
+    cluster.cli.run("volume", "detach", "image", "--force")
+    api.call("DELETE", f"{VOLUMES}/image?purge=true")
+    api.call("POST", f"{VOLUMES}/db/snapshots", {"name": "one"})
+    write_range(connect_nbd(cluster.attach_volume("db")), generate_data(size, 1))
+    cluster.cli.run("server", "drain", FIRST_PAIR[0], "--zone", "a", "--no-wait")
+
+    def get_snapshot_health():
+        return api.call("GET", f"{VOLUMES}/db/snapshots")["snapshots"][0]["health"]
+
+    def has_moved():
+        volume = cluster.get_volume("db")
+        return FIRST_PAIR[0] not in (volume["primary"], volume["mirror"])
+
+    with contextlib.suppress(TimeoutError):  # The drain should wait for space.
+        wait_until(has_moved, "the clone has moved", 10)
+    wait_until(lambda: get_snapshot_health() == "healthy", "the snapshot is healthy", 5)
+    assert not has_moved(), "the clone is on a server that cannot hold its snapshot"
+    api.call("DELETE", f"{VOLUMES}/filler?purge=true")
+    wait_until(has_moved, "the clone has moved", 60)
+    wait_until(lambda: get_snapshot_health() == "healthy", "the snapshot is healthy", 30)
