@@ -1169,7 +1169,7 @@ components:
               time: {type: string, format: date-time}
               zone: {type: string}
               kind: {type: string, examples: [failover, copy, stall, wait, server_down, server_up, copy_purged]}
-              cause: {type: [string, "null"], examples: [member_down, out_of_sync, planned, slow_member]}
+              cause: {type: [string, "null"], examples: [member_down, out_of_sync, planned, slow_member, snapshot_space]}
               volume_id: *optional_text
               volume_name: *optional_text
               tenant: *optional_text
