@@ -6,6 +6,7 @@
 #include "client/controller_addresses.h"
 #include "common/volume_id.h"
 #include "protocol/error.h"
+#include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
@@ -218,6 +219,7 @@ void SnapshotChannel::locate_members() {
   is_query_urgent_ = is_urgent;
   query_ = std::make_shared<VolumeLocator::Query>();
   query_->volume_id = VolumeId(attachment_.config.volume_id());
+  query_->owner_id = get_owner_id(attachment_.config);
   query_->credentials.set_snapshot_id(attachment_.snapshot_id);
   query_->credentials.set_attachment_secret(attachment_.config.attachment_secret());
   query_->known_version = attachment_.config.version();
@@ -226,9 +228,11 @@ void SnapshotChannel::locate_members() {
     if (absl::IsPermissionDenied(config.status())) return end_attachment(config.status());
     if (config.ok()) apply_members(*config);
   };
+  using Priority = VolumeLocator::Priority;
+  const Priority urgent_priority =
+      failure_count_ < kFirstLoggedFailureCount ? Priority::kUrgent : Priority::kRepeated;
   context_.get_locator(attachment_.zone, attachment_.controllers)
-      .locate(query_,
-              is_urgent ? VolumeLocator::Priority::kUrgent : VolumeLocator::Priority::kRoutine);
+      .locate(query_, is_urgent ? urgent_priority : Priority::kRoutine);
 }
 
 void SnapshotChannel::apply_members(const pb::VolumeConfig& config) {

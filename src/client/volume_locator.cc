@@ -9,9 +9,10 @@ namespace {
 
 constexpr double kFruitlessCallsPerSecond = 20;
 constexpr double kCallBurst = 64;
+// A priority that has waited this long goes first. That is a time, not a share of the calls, so
+// fruitless queries of a low priority do not pace the fruitful ones of a higher priority.
+constexpr Duration kMaxTurnInterval = std::chrono::milliseconds(250);
 constexpr Duration kCallTimeout = std::chrono::seconds(2);
-// Stalled volumes repeat their urgent queries, so the other priorities get a share of the calls.
-constexpr std::array<std::size_t, 8> kPreferredQueueIndexes{0, 0, 1, 0, 0, 1, 0, 2};
 
 }  // namespace
 
@@ -27,34 +28,65 @@ VolumeLocator::VolumeLocator(Runtime& runtime, Network& network, std::string zon
   budget_.consume(-kCallBurst, runtime.get_time());
 }
 
+void VolumeLocator::Queue::push_query(const std::shared_ptr<Query>& query) {
+  auto& queries = queries_by_owner[query->owner_id];
+  if (queries.empty()) owner_ids.push_back(query->owner_id);
+  queries.push_back(query);
+}
+
+bool VolumeLocator::Queue::skip_cancelled_queries() {
+  for (; !owner_ids.empty(); owner_ids.pop_front()) {
+    auto& queries = queries_by_owner.at(owner_ids.front());
+    while (!queries.empty() && queries.front().expired()) queries.pop_front();
+    if (!queries.empty()) return true;
+    queries_by_owner.erase(owner_ids.front());
+  }
+  return false;
+}
+
+std::shared_ptr<VolumeLocator::Query> VolumeLocator::Queue::pop_query() {
+  const VolumeId owner_id = owner_ids.front();
+  owner_ids.pop_front();
+  auto& queries = queries_by_owner.at(owner_id);
+  auto query = queries.front().lock();
+  queries.pop_front();
+  if (queries.empty()) {
+    queries_by_owner.erase(owner_id);
+  } else {
+    owner_ids.push_back(owner_id);
+  }
+  return query;
+}
+
 void VolumeLocator::locate(const std::shared_ptr<Query>& query, Priority priority) {
-  queues_[static_cast<std::size_t>(priority)].push_back(query);
+  Queue& queue = queues_[static_cast<std::size_t>(priority)];
+  if (queue.owner_ids.empty()) queue.waiting_since = runtime_.get_time();
+  queue.push_query(query);
   if (!timer_.is_pending()) send_queries();
 }
 
-// Null if there is none.
-VolumeLocator::Queue* VolumeLocator::select_queue() {
+VolumeLocator::Queue* VolumeLocator::select_queue(Time now) {
+  Queue* selected = nullptr;
   for (Queue& queue : queues_) {
-    while (!queue.empty() && queue.front().expired()) queue.pop_front();
+    if (!queue.skip_cancelled_queries()) continue;
+    if (selected == nullptr ||
+        queue.waiting_since < std::min(selected->waiting_since, now - kMaxTurnInterval)) {
+      selected = &queue;
+    }
   }
-  Queue& preferred = queues_[kPreferredQueueIndexes[sent_count_ % kPreferredQueueIndexes.size()]];
-  if (!preferred.empty()) return &preferred;
-  const auto found = std::ranges::find_if_not(queues_, &Queue::empty);
-  return found != queues_.end() ? &*found : nullptr;
+  return selected;
 }
 
 void VolumeLocator::send_queries() {
   const Time now = runtime_.get_time();
-  while (Queue* queue = select_queue()) {
+  while (Queue* queue = select_queue(now)) {
     const Duration delay = budget_.get_delay(now);
     if (delay > Duration::zero() && !is_bug_injected("naive_recovery")) {
       return timer_.start(delay, [this] { send_queries(); });
     }
     budget_.consume(1, now);
-    ++sent_count_;
-    const auto query = queue->front().lock();
-    queue->pop_front();
-    send_query(query);
+    queue->waiting_since = now;
+    send_query(queue->pop_query());
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "common/token_bucket.h"
@@ -14,11 +15,13 @@ namespace bulkhead {
 // to a fixed rate, however many volumes wait.
 class VolumeLocator {
  public:
-  // Most calls go to the first priority that has a query. A routine query expects no news.
-  enum class Priority { kUrgent, kBackground, kRoutine };
+  // Queries are sent in this order, but each priority has a minimum rate. A repeated query is an
+  // urgent one whose predecessor brought no news. A routine query expects no news.
+  enum class Priority { kUrgent, kRepeated, kBackground, kRoutine };
 
   struct Query {
     VolumeId volume_id;
+    VolumeId owner_id;  // The same for all segments of a volume.
     pb::LocateVolume credentials;
     std::uint64_t known_version = 0;
     bool is_volume_available = false;  // Set by the reply.
@@ -31,21 +34,28 @@ class VolumeLocator {
 
   // The caller cancels a query by dropping it.
   void locate(const std::shared_ptr<Query>& query, Priority priority);
-  void locate(const std::shared_ptr<Query>& query, bool is_urgent) {
-    locate(query, is_urgent ? Priority::kUrgent : Priority::kBackground);
-  }
 
  private:
-  using Queue = std::deque<std::weak_ptr<Query>>;
+  // The queries of one priority. Their volumes take turns.
+  struct Queue {
+    void push_query(const std::shared_ptr<Query>& query);
+    // Removes cancelled queries until the next one is live. Returns whether there is one.
+    bool skip_cancelled_queries();
+    std::shared_ptr<Query> pop_query();
 
-  Queue* select_queue();
+    std::map<VolumeId, std::deque<std::weak_ptr<Query>>> queries_by_owner;
+    std::deque<VolumeId> owner_ids;  // In the order of their turns.
+    Time waiting_since;              // For its next turn.
+  };
+
+  // Null if no query waits.
+  Queue* select_queue(Time now);
   void send_queries();
   void send_query(const std::shared_ptr<Query>& query);
 
   Runtime& runtime_;
   RpcClient<pb::ControllerRequest, pb::ControllerReply> controller_;
-  std::array<Queue, 3> queues_;  // By priority.
-  std::size_t sent_count_ = 0;
+  std::array<Queue, 4> queues_;  // By priority.
   TokenBucket budget_;
   Timer timer_;
 };

@@ -112,7 +112,7 @@ std::shared_ptr<VolumeLocator::Query> VolumeSession::fetch_latest_config(
     advance();
     on_done(end_status_.ok() ? config.status() : end_status_);
   };
-  context_.get_locator(attachment_.zone, attachment_.controllers).locate(query, /*is_urgent=*/true);
+  submit_query(query, Priority::kUrgent);
   return query;
 }
 
@@ -187,8 +187,7 @@ void VolumeSession::restore_if_idle() {
     if (is_available && end_status_.ok() && queue_.is_empty()) push_probe([](const Status&) {});
     advance();
   };
-  context_.get_locator(attachment_.zone, attachment_.controllers)
-      .locate(idle_query_, /*is_urgent=*/false);
+  submit_query(idle_query_, Priority::kBackground);
 }
 
 // Only the attachment is taken from `config`, which may be another segment's. The write access
@@ -214,8 +213,7 @@ void VolumeSession::request_write_access() {
   access_query_->known_version = std::numeric_limits<std::uint64_t>::max();  // Counts as fruitless.
   access_query_->credentials.set_requests_write_access(true);
   access_query_->on_done = std::bind_front(&VolumeSession::handle_write_access, this);
-  context_.get_locator(attachment_.zone, attachment_.controllers)
-      .locate(access_query_, /*is_urgent=*/true);
+  submit_query(access_query_, Priority::kUrgent);
 }
 
 void VolumeSession::handle_write_access(const Result<pb::VolumeConfig>& config) {
@@ -506,30 +504,40 @@ void VolumeSession::locate_if_due() {
       context_.runtime.get_time() >= primary_->get_link().get_congestion_deadline());
   has_reported_stall_ = true;
   end_of_stall_report_.reset();
-  query_->on_done = [this](const Result<pb::VolumeConfig>& config) { handle_located(config); };
-  is_query_urgent_ = is_urgent;
-  context_.get_locator(attachment_.zone, attachment_.controllers).locate(query_, is_urgent);
+  submit_location_query(is_urgent);
 }
 
 void VolumeSession::locate_members() {
-  // A request must not wait for a background query.
-  if (query_ != nullptr && !query_->is_sent && !is_query_urgent_ && !queue_.is_empty())
+  // A request must not wait behind the queries of idle segments.
+  if (query_ != nullptr && !query_->is_sent && !is_query_urgent_ && !queue_.is_empty()) {
     query_.reset();
+    locate_count_ = 0;
+  }
   if (query_ != nullptr || progress_timer_.is_pending()) return;
   const std::uint64_t interval_count = std::min(locate_count_, kBackgroundLocateIntervals);
   progress_timer_.start(draw_jitter(context_.runtime, kProgressInterval) * interval_count, [this] {
     if (attachment_.controllers.empty()) return;
     query_ = make_query();
-    query_->on_done = [this](const Result<pb::VolumeConfig>& config) { handle_located(config); };
-    is_query_urgent_ = !queue_.is_empty();
-    context_.get_locator(attachment_.zone, attachment_.controllers)
-        .locate(query_, is_query_urgent_);
+    submit_location_query(/*is_urgent=*/!queue_.is_empty());
   });
+}
+
+void VolumeSession::submit_location_query(bool is_urgent) {
+  query_->on_done = [this](const Result<pb::VolumeConfig>& config) { handle_located(config); };
+  is_query_urgent_ = is_urgent;
+  const Priority urgent_priority = locate_count_ == 0 ? Priority::kUrgent : Priority::kRepeated;
+  submit_query(query_, is_urgent ? urgent_priority : Priority::kBackground);
+}
+
+void VolumeSession::submit_query(const std::shared_ptr<VolumeLocator::Query>& query,
+                                 Priority priority) {
+  context_.get_locator(attachment_.zone, attachment_.controllers).locate(query, priority);
 }
 
 std::shared_ptr<VolumeLocator::Query> VolumeSession::make_query() const {
   auto query = std::make_shared<VolumeLocator::Query>();
   query->volume_id = VolumeId(attachment_.config.volume_id());
+  query->owner_id = get_volume_id();
   query->credentials.set_attachment_number(attachment_.config.attachment_number());
   query->credentials.set_attachment_secret(attachment_.config.attachment_secret());
   query->known_version = attachment_.config.version();
@@ -540,8 +548,7 @@ std::shared_ptr<VolumeLocator::Query> VolumeSession::make_query() const {
 void VolumeSession::report_end_of_stall() {
   end_of_stall_report_ = make_query();
   end_of_stall_report_->on_done = [](const Result<pb::VolumeConfig>&) {};
-  context_.get_locator(attachment_.zone, attachment_.controllers)
-      .locate(end_of_stall_report_, /*is_urgent=*/false);
+  submit_query(end_of_stall_report_, Priority::kBackground);
 }
 
 void VolumeSession::handle_located(const Result<pb::VolumeConfig>& config) {

@@ -77,6 +77,7 @@ class VolumeSession final : private NodeLink::Subscriber {
 
  private:
   using ClaimState = SegmentClaim::State;
+  using Priority = VolumeLocator::Priority;
 
   void handle_message(NodeLink& link, const pb::ServerMessage& message,
                       const Buffer& payload) override;
@@ -106,6 +107,8 @@ class VolumeSession final : private NodeLink::Subscriber {
   void log_stall() const;
   void locate_if_due();
   void locate_members();
+  void submit_location_query(bool is_urgent);
+  void submit_query(const std::shared_ptr<VolumeLocator::Query>& query, Priority priority);
   [[nodiscard]] std::shared_ptr<VolumeLocator::Query> make_query() const;
   void report_end_of_stall();
   void apply_location(const Result<pb::VolumeConfig>& config);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <optional>
 #include <random>
 
@@ -10,6 +11,7 @@
 #include "protocol/admin.pb.h"
 #include "protocol/error.h"
 #include "protocol/payload_file.h"
+#include "protocol/segment_layout.h"
 #include "tests/unit/client/fake_node.h"
 #include "tests/unit/client/filled_buffer.h"
 
@@ -51,6 +53,30 @@ class BlockClientTest : public testing::Test {
     return client_.open_volume(attachment, {.on_ended = [this](const Status&) { ++ended_count_; }});
   }
 
+  static pb::VolumeConfig add_layout(pb::VolumeConfig config, std::uint64_t volume_id,
+                                     std::uint64_t segment_count) {
+    config.set_volume_id(volume_id);
+    config.set_size_bytes(kMiB);
+    config.mutable_layout()->set_segment_size_bytes(kMiB);
+    config.mutable_layout()->set_volume_size_bytes(segment_count * kMiB);
+    return config;
+  }
+
+  // The controller knows only the two crashed members for any of them.
+  std::vector<std::unique_ptr<ResumableVolume>> stall_volumes(std::uint64_t count) {
+    spdlog::set_level(spdlog::level::err);
+    located_ = first_.config;
+    first_.process.crash();
+    second_.process.crash();
+    std::vector<std::unique_ptr<ResumableVolume>> volumes;
+    while (volumes.size() < count) {
+      volumes.push_back(open_volume(VolumeId(2 + volumes.size())));
+      volumes.back()->read({0, kBlockSize}, [](const Result<Buffer>&) {});
+    }
+    world_.run_for(120s);
+    return volumes;
+  }
+
   void open_snapshot(const std::string& controller) {
     volume_ = client_.open_volume({"a", {controller}, first_.config, {}, /*snapshot_id=*/1});
   }
@@ -63,7 +89,9 @@ class BlockClientTest : public testing::Test {
     pb::ControllerReply reply;
     reply.set_request_id(request.request_id());
     if (located_.ok()) {
-      *reply.mutable_volume()->mutable_config() = *located_;
+      const auto found = located_pairs_.find(request.volume().volume_id());
+      *reply.mutable_volume()->mutable_config() =
+          found != located_pairs_.end() ? found->second : *located_;
       reply.mutable_volume()->mutable_config()->set_volume_id(request.volume().volume_id());
     } else {
       *reply.mutable_error() = to_wire_error(located_.status());
@@ -109,6 +137,7 @@ class BlockClientTest : public testing::Test {
   std::unique_ptr<Listener> controller_listener_;
   std::vector<std::unique_ptr<Connection>> controller_peers_;
   Result<pb::VolumeConfig> located_ = absl::UnavailableError("no leader");
+  std::map<std::uint64_t, pb::VolumeConfig> located_pairs_;  // Exceptions to `located_`.
   std::size_t locate_count_ = 0;
   std::set<std::uint64_t> located_ids_;
   sim::Process host_{world_, {Role::kAgent, "", "host"}};
@@ -386,6 +415,50 @@ TEST_F(BlockClientTest, LoadOnTheZoneDoesNotGrowWithTheCountOfStalledVolumes) {
   EXPECT_GT(locate_count_, 0);
   EXPECT_LT(locate_count_, 300);
   EXPECT_LT(world_.get_fabric().get_connect_count(), 300);
+}
+
+TEST_F(BlockClientTest, StalledVolumesDoNotDelayTheFirstWriteToANewSegment) {
+  const auto stalled_volumes = stall_volumes(500);
+  constexpr std::uint64_t kVolumeId = 4 * kMaxSegmentCount;
+  third_.config = add_layout(make_config(Epoch(1), third_, second_), kVolumeId, 2);
+  located_pairs_[kVolumeId + 1] = third_.config;
+  for (const auto& volume : stalled_volumes) volume->restore_idle_session();
+  volume_ = client_.open_volume({"a", {"controller:1"}, third_.config, {third_.config}});
+  world_.run_for(10ms);
+  start_write(kMiB);
+  EXPECT_TRUE(wait_for_writes(1s));
+}
+
+TEST_F(BlockClientTest, StalledVolumesDoNotStarveBackgroundOrRoutineQueries) {
+  const auto stalled_volumes = stall_volumes(500);
+  constexpr VolumeId kVolumeId(1000);
+  third_.config = make_config(Epoch(1), third_, second_);
+  third_.config.set_volume_id(kVolumeId);
+  volume_ = open_volume(kVolumeId);
+  located_pairs_[kVolumeId] = make_config(Epoch(2), first_, second_);
+  located_pairs_[kVolumeId].set_is_deleted(true);
+  volume_->restore_idle_session();
+  EXPECT_TRUE(world_.run_until([&] { return ended_count_ == 1; }, 1s));
+
+  volume_ = nullptr;
+  located_pairs_[kVolumeId] = make_config(Epoch(2), third_, second_);
+  bool is_located = false;
+  volume_ =
+      client_.open_volume({"a", {"controller:1"}, third_.config, {}, /*snapshot_id=*/1},
+                          {.on_config_changed = [&](const pb::VolumeConfig&) { is_located = true; }});
+  for (int count = 0; count < 8; ++count) volume_->restore_idle_session();
+  EXPECT_TRUE(world_.run_until([&] { return is_located; }, 1s));
+}
+
+TEST_F(BlockClientTest, QueriesOfManySegmentsTakeOneTurnForTheirVolume) {
+  const auto segmented_volume = client_.open_volume(
+      {"a", {"controller:1"}, add_layout(first_.config, 4 * kMaxSegmentCount, kMaxSegmentCount)});
+  world_.run_for(10s);
+  volume_->restore_idle_session();
+  located_ = pb::VolumeConfig();
+  located_pairs_[1] = make_config(Epoch(2), first_, second_);
+  located_pairs_[1].set_is_deleted(true);
+  EXPECT_TRUE(world_.run_until([&] { return ended_count_ == 1; }, 1s));
 }
 
 TEST_F(BlockClientTest, LearnsAGrownSize) {
