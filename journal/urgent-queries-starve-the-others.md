@@ -6,8 +6,13 @@ had no reply for 120 s to a write into a segment that a resize had added.
 **Cause.** A client makes at most 20 fruitless calls a second to the controller, and urgent queries had strict priority. The stalled segments repeated
 theirs, so no other query was sent. The new segment's query had been queued in the background before its write arrived.
 
-**Fix.** A request makes its segment's query urgent, and three of eight calls go to the lower priorities while they have queries.
+**Fix.** A request makes its segment's query urgent. An urgent query whose predecessor brought no news has a lower priority than a first one.
+A priority that has waited 250 ms goes first. Within a priority the volumes take turns, and a volume's segments share one turn.
 
-**Cost.** Urgent queries then get 12.5 fruitless calls a second instead of 20.
+**First attempt.** Giving three of eight calls to the lower priorities ended the starvation. But a new urgent query still queued behind one of every
+stalled pair, and a share of the calls lets fruitless queries pace the fruitful ones, which are otherwise free.
 
-**Test.** `BlockClientTest.StalledVolumesDoNotStarveTheQueriesOfAnIdleOne`.
+**Cost.** While all four priorities have queries, each of the lower three takes up to 4 of the 20 fruitless calls a second.
+
+**Tests.** In `BlockClientTest`: `StalledVolumesDoNotDelayTheFirstWriteToANewSegment`, `StalledVolumesDoNotStarveBackgroundOrRoutineQueries`,
+`StalledVolumesDoNotStarveTheQueriesOfAnIdleOne` and `QueriesOfManySegmentsTakeOneTurnForTheirVolume`.

@@ -221,14 +221,26 @@ IoQueue::IntervalMap::iterator IoQueue::find_first_interval_after(std::uint64_t 
   return previous->second.end > offset ? previous : next;
 }
 
+bool IoQueue::can_start_in_window(std::size_t index, bool may_write) const {
+  const Window& window = windows_[index];
+  return (index != kWrites || may_write) && !window.ready.empty() &&
+         window.request_count < window.max_request_count &&
+         window.payload_size + window.ready.front().get_payload_size() <= window.max_payload_size;
+}
+
+bool IoQueue::can_start_next(bool may_write) const {
+  for (std::size_t index = 0; index < kWindowCount; ++index) {
+    if (can_start_in_window(index, may_write)) return true;
+  }
+  return false;
+}
+
 std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id, bool may_write) {
   for (std::size_t turn = 0; turn < kWindowCount; ++turn) {
     const std::size_t index = (next_window_index_ + turn) % kWindowCount;
-    if (index == kWrites && !may_write) continue;
+    if (!can_start_in_window(index, may_write)) continue;
     Window& window = windows_[index];
-    if (window.ready.empty() || window.request_count == window.max_request_count) continue;
     const auto operation = window.ready.begin();
-    if (window.payload_size + operation->get_payload_size() > window.max_payload_size) continue;
     operation->apply_patches();
     if (operation->can_merge() && !operation->dependents.empty()) {
       merge_dependents(operation,

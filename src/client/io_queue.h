@@ -36,6 +36,7 @@ class IoQueue {
     std::uint64_t snapshot_client_id = 0;
     bool is_probe = false;
     std::uint64_t claim_unix_nanoseconds = 0;
+    Duration throttled_wait{};
   };
 
   // Ranges are whole blocks, and at most kMaxIoSize for reads and writes.
@@ -58,6 +59,8 @@ class IoQueue {
   // Returns the next request that fits its window, which is then in flight as `request_id`. The
   // windows take turns, so that under an I/O limit no kind of request starves another.
   std::optional<Request> start_next(std::uint64_t request_id, bool may_write = true);
+  // Whether start_next() would return a request.
+  [[nodiscard]] bool can_start_next(bool may_write) const;
   // Ignores a `request_id` that is not in flight. Returns false, and leaves the request in flight,
   // if the reply does not match it.
   [[nodiscard]] bool handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
@@ -82,6 +85,9 @@ class IoQueue {
 
   [[nodiscard]] bool is_empty() const { return operation_count_ == 0; }
   [[nodiscard]] std::ptrdiff_t get_in_flight_count() const { return std::ssize(in_flight_); }
+  [[nodiscard]] std::size_t get_unsent_count() const {
+    return operation_count_ - in_flight_.size();
+  }
   [[nodiscard]] bool has_write() const { return !latest_writes_.empty(); }
   [[nodiscard]] bool has_barrier() const { return barriers_.size() > 1; }
   [[nodiscard]] bool overlaps_write(ByteRange range) const;
@@ -168,6 +174,7 @@ class IoQueue {
   void merge_dependents(Handle write, std::uint64_t max_length);
   std::optional<Handle> find_unsent_write(ByteRange range);
   IntervalMap::iterator find_first_interval_after(std::uint64_t offset);
+  [[nodiscard]] bool can_start_in_window(std::size_t index, bool may_write) const;
   void release_window(Operation& operation);
   void requeue_operation(Handle operation);
   void release_blocks(Handle write);

@@ -72,6 +72,7 @@ void MemberRoute::send_io(std::uint64_t request_id, IoQueue::Request io) {
   request.set_is_base_read(io.is_base_read);
   request.set_is_probe(io.is_probe);
   request.set_claim_unix_nanoseconds(io.claim_unix_nanoseconds);
+  request.set_throttled_microseconds(io.throttled_wait / std::chrono::microseconds(1));
   request.set_snapshot_id(io.snapshot_id);
   request.set_snapshot_client_id(io.snapshot_client_id);
   link_->send(message, std::move(io.payload));

@@ -22,7 +22,7 @@ class ProgressTracker {
     interval_started_at_ = now;
     oldest_request_id_ = sample.oldest_request_id;
     if (!stalled_since_) newest_request_id_ = sample.newest_request_id;
-    if (!silent_since_) silent_since_ = now;
+    if (sample.has_request && !silent_since_) silent_since_ = now;
     if (sample.has_write && !write_waiting_since_) write_waiting_since_ = now;
   }
 

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
 
 #include "client/config_check.h"
+#include "client/request_limiter.h"
 #include "client/segment_claim.h"
 #include "common/status.h"
-#include "common/token_bucket.h"
 #include "io/runtime.h"
-#include "protocol/volume.pb.h"
 
 namespace bulkhead {
 
@@ -20,7 +18,7 @@ class VolumeSession;
 // generation and the I/O limits. A server sees only its own segments, so it cannot bound their sum.
 class SegmentGroup {
  public:
-  explicit SegmentGroup(Runtime& runtime) : runtime_(runtime), timer_(runtime) {}
+  explicit SegmentGroup(Runtime& runtime) : runtime_(runtime) {}
 
   // The session must live as long as the group's event loop may run its timers.
   void add_session(VolumeSession& session);
@@ -38,16 +36,9 @@ class SegmentGroup {
   [[nodiscard]] std::uint64_t get_snapshot_id() const { return snapshot_id_; }
   [[nodiscard]] std::uint64_t get_client_id() const { return client_id_; }
 
-  void set_limits(const pb::IoLimits& limits);
-  // Whether `session` may send a request now. If not, it is advanced in its turn.
-  bool admit_request(VolumeSession& session) { return !is_limited_ || take_turn(session); }
-  void charge_request(std::uint64_t transfer_size);
+  RequestLimiter& get_limiter() { return limiter_; }
 
  private:
-  bool take_turn(VolumeSession& session);
-  [[nodiscard]] Duration get_delay() const;
-  void grant_turns();
-
   Runtime& runtime_;
   std::vector<VolumeSession*> sessions_;
   std::vector<std::function<void(const Status&)>> end_handlers_;
@@ -58,12 +49,7 @@ class SegmentGroup {
   std::uint64_t snapshot_id_ = 0;
   // Any attachment number can be added without an overflow to 0.
   const std::uint64_t client_id_ = runtime_.get_random() / 2 + 1;
-  bool is_limited_ = false;
-  TokenBucket request_bucket_;
-  TokenBucket byte_bucket_;
-  std::deque<VolumeSession*> waiting_sessions_;
-  VolumeSession* granted_session_ = nullptr;
-  Timer timer_;
+  RequestLimiter limiter_{runtime_};
 };
 
 }  // namespace bulkhead

@@ -22,7 +22,7 @@ SegmentedVolume::SegmentedVolume(Runtime& runtime, VolumeAttachment attachment,
       group_(runtime),
       deferred_(runtime) {
   BULKHEAD_CHECK(is_valid_layout(attachment_.config.layout()));
-  group_.set_limits(attachment_.config.limits());
+  group_.get_limiter().set_limits(attachment_.config.limits(), attachment_.config.change_count());
   std::map<std::uint64_t, pb::VolumeConfig> configs;
   for (pb::VolumeConfig& config : std::exchange(attachment_.segments, {})) {
     configs[get_segment_index(config)] = std::move(config);
@@ -70,7 +70,7 @@ pb::VolumeConfig SegmentedVolume::make_unlocated_config() const {
 void SegmentedVolume::apply_config(const pb::VolumeConfig& config) {
   if (config.change_count() > attachment_.config.change_count()) {
     attachment_.config = config;
-    group_.set_limits(config.limits());
+    group_.get_limiter().set_limits(config.limits(), config.change_count());
   }
   if (get_volume_size(config) > size_) {
     size_ = get_volume_size(config);

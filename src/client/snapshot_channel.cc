@@ -1,5 +1,7 @@
 #include "client/snapshot_channel.h"
 
+#include <algorithm>
+#include <array>
 #include <bit>
 
 #include "client/client_log.h"
@@ -30,11 +32,12 @@ Duration double_interval(Duration interval, int failure_count) {
 }  // namespace
 
 SnapshotChannel::SnapshotChannel(ClientContext& context, VolumeAttachment attachment,
-                                 VolumeHandlers handlers)
+                                 VolumeHandlers handlers, RequestLimiter& limiter)
     : context_(context),
       registration_(context.snapshot_channels.insert(context.snapshot_channels.end(), this)),
       attachment_(std::move(attachment)),
       handlers_(std::move(handlers)),
+      limiter_(limiter),
       primary_(context.runtime, /*is_mirror=*/false),
       mirror_(context.runtime, /*is_mirror=*/true),
       preferred_route_(context.runtime.get_random() % 2 == 0 ? &mirror_ : &primary_),
@@ -93,6 +96,16 @@ void SnapshotChannel::schedule_sending(Route& route) {
   route.send_timer.start(Duration::zero(), [this, &route] { send_requests(route); });
 }
 
+// The route with the older request goes first.
+void SnapshotChannel::handle_turn() {
+  if (!end_status_.ok()) return;
+  std::array routes{&primary_, &mirror_};
+  if (mirror_.unsent_ids < primary_.unsent_ids) std::ranges::reverse(routes);
+  for (Route* route : routes) {
+    if (!route->send_timer.is_pending()) send_requests(*route);
+  }
+}
+
 void SnapshotChannel::send_requests(Route& route) {
   ConnectionPool& pool = context_.snapshot_connections;
   if (route.unsent_ids.empty() && route.sent_ids.empty()) {
@@ -107,11 +120,15 @@ void SnapshotChannel::send_requests(Route& route) {
         {.on_frame = [this, &route](const Frame& frame) { handle_frame(route, frame); },
          .on_closed = [this, &route](const Status& cause) { handle_failure(route, cause); }});
   }
-  while (!route.unsent_ids.empty() && route.sent_ids.size() < kMaxSentSnapshotRequestCount) {
+  while (!route.unsent_ids.empty() && route.sent_ids.size() < kMaxSentSnapshotRequestCount &&
+         limiter_.admit_request(*this)) {
     const auto sent = route.sent_ids.insert(route.unsent_ids.extract(route.unsent_ids.begin()));
-    route.connection->send(requests_.at(*sent.position).message);
+    const pb::ClientMessage& message = requests_.at(*sent.position).message;
+    const bool is_read = message.snapshot().kind() == pb::SnapshotRequest::READ;
+    limiter_.charge_request(is_read ? message.snapshot().length() : 0);
+    route.connection->send(message);
   }
-  if (!route.reply_timer.is_pending()) start_reply_timer(route);
+  if (!route.sent_ids.empty() && !route.reply_timer.is_pending()) start_reply_timer(route);
 }
 
 // The transfer is monitored only after the first quarter of the timeout, which most replies beat.
@@ -139,6 +156,7 @@ void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {
   if (absl::IsPermissionDenied(status) || absl::IsInvalidArgument(status))
     return end_attachment(status);
   add_controllers({reply.controllers().begin(), reply.controllers().end()});
+  limiter_.set_limits(reply.limits(), reply.change_count());
   if (reply.has_no_lease() && may_have_missed_deletion(route, request))
     return handle_failure(route, absl::UnavailableError("it has lost the controller"));
 

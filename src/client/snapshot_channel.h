@@ -6,6 +6,7 @@
 
 #include "client/block_client.h"
 #include "client/client_context.h"
+#include "client/request_limiter.h"
 #include "io/transfer_monitor.h"
 #include "protocol/data.pb.h"
 
@@ -13,11 +14,13 @@ namespace bulkhead {
 
 // Sends the requests of one snapshot's reader to whichever member answers. A snapshot never
 // changes, so it needs no session, and a request may be repeated anywhere.
-class SnapshotChannel {
+class SnapshotChannel final : private RequestLimiter::Waiter {
  public:
   using Completion = absl::AnyInvocable<void(const Status&, const pb::IoReply&, const Buffer&)>;
 
-  SnapshotChannel(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers);
+  // The segments of a snapshot share `limiter`.
+  SnapshotChannel(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers,
+                  RequestLimiter& limiter);
   SnapshotChannel(const SnapshotChannel&) = delete;
   SnapshotChannel& operator=(const SnapshotChannel&) = delete;
   ~SnapshotChannel() { context_.snapshot_channels.erase(registration_); }
@@ -67,6 +70,7 @@ class SnapshotChannel {
   Route& get_other_route(const Route& route) { return route.is_mirror ? primary_ : mirror_; }
   [[nodiscard]] bool may_have_missed_deletion(Route& route, const Request& request);
   void schedule_sending(Route& route);
+  void handle_turn() override;
   void send_requests(Route& route);
   void start_reply_timer(Route& route);
   void handle_frame(Route& route, const Frame& frame);
@@ -78,6 +82,7 @@ class SnapshotChannel {
   std::list<SnapshotChannel*>::iterator registration_;
   VolumeAttachment attachment_;
   VolumeHandlers handlers_;
+  RequestLimiter& limiter_;
   Route primary_;
   Route mirror_;
   Route* preferred_route_;

@@ -22,7 +22,9 @@ class SnapshotVolume final : public ResumableVolume {
   SnapshotVolume(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers,
                  SegmentGroup* group)
       : size_(get_snapshot_size(attachment.config)),
-        channel_(context, std::move(attachment), std::move(handlers)),
+        own_limiter_(context.runtime),
+        channel_(context, std::move(attachment), std::move(handlers),
+                 group != nullptr ? group->get_limiter() : own_limiter_),
         deferred_(context.runtime),
         group_(group) {
     if (group == nullptr) return;
@@ -132,6 +134,7 @@ class SnapshotVolume final : public ResumableVolume {
   }
 
   const std::uint64_t size_;
+  RequestLimiter own_limiter_;  // Unused by a segment.
   SnapshotChannel channel_;
   DeferredCompletions deferred_;
   SegmentGroup* const group_;  // Null without segments.

@@ -328,6 +328,10 @@ void VolumeSession::keep_session_for_peer() {
 }
 
 void VolumeSession::advance_primary() {
+  if (throttled_count_ > 0) {
+    unreported_throttled_wait_ += (context_.runtime.get_time() - throttled_at_) *
+                                  static_cast<Duration::rep>(std::exchange(throttled_count_, 0));
+  }
   announce_abandoned_writes();
   if (barrier_check_number_ && !queue_.has_barrier() && primary_ != nullptr &&
       primary_->get_state() == State::kOpen) {
@@ -340,8 +344,9 @@ void VolumeSession::advance_primary() {
   if (primary_ == nullptr) primary_ = create_route(attachment_.config.primary());
   primary_->set_waiting(true);
   if (primary_->get_state() == State::kOpen) {
-    while (group_ == nullptr || group_->admit_request(*this)) {
-      auto request = queue_.start_next(context_.last_request_id + 1, can_write() && is_claimed());
+    const bool may_write = can_write() && is_claimed();
+    while (group_ == nullptr || admit_segment_request(may_write)) {
+      auto request = queue_.start_next(context_.last_request_id + 1, may_write);
       if (!request) break;
       if (group_ != nullptr) prepare_segment_request(*request);
       primary_->send_io(++context_.last_request_id, *std::move(request));
@@ -358,13 +363,22 @@ void VolumeSession::advance_primary() {
   }
 }
 
+bool VolumeSession::admit_segment_request(bool may_write) {
+  if (!queue_.can_start_next(may_write)) return false;
+  if (group_->get_limiter().admit_request(*this)) return true;
+  throttled_count_ = queue_.get_unsent_count();
+  throttled_at_ = context_.runtime.get_time();
+  return false;
+}
+
 void VolumeSession::prepare_segment_request(IoQueue::Request& request) {
+  request.throttled_wait = std::exchange(unreported_throttled_wait_, {});
   const bool is_claim = request.kind == pb::IoRequest::BLOCK_STATUS && request.is_base_read;
   if (request.kind != pb::IoRequest::SNAPSHOT_MARKER && !is_claim) {
     const bool is_read = request.kind == pb::IoRequest::READ;
     // The client's own probes of all segments would take the guest's turns.
     if (!request.is_probe)
-      group_->charge_request(is_read ? request.range.length : request.payload.size());
+      group_->get_limiter().charge_request(is_read ? request.range.length : request.payload.size());
   } else if (!can_write() || (is_claim && is_claim_outdated_)) {
     // A live migration or a successor may have taken the write access, so a probe replaces it.
     request = {.kind = pb::IoRequest::BLOCK_STATUS, .range = {0, kBlockSize}, .is_probe = true};
@@ -783,9 +797,13 @@ pb::Open VolumeSession::make_open() const {
   return open;
 }
 
+// A request that waits for the I/O limits is not stalled, unless its primary is silent.
 ProgressTracker::Sample VolumeSession::sample_queue() const {
-  return {!queue_.is_empty(), queue_.has_write(), queue_.get_oldest_request_id(),
-          queue_.get_newest_request_id()};
+  const bool is_throttled =
+      throttled_count_ > 0 && primary_ != nullptr && !primary_->get_link().is_suspect();
+  return {is_throttled ? queue_.get_in_flight_count() > 0 : !queue_.is_empty(),
+          is_throttled ? queue_.has_sent_write() : queue_.has_write(),
+          queue_.get_oldest_request_id(), queue_.get_newest_request_id()};
 }
 
 }  // namespace bulkhead

@@ -17,7 +17,7 @@ namespace bulkhead {
 // Delivers a volume's queue to whichever node is its primary. While requests wait it learns of a
 // new config, in order of preference, from the primary, from a watch on the mirror, and from the
 // controller. See docs/client-library.md.
-class VolumeSession final : private NodeLink::Subscriber {
+class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter::Waiter {
  public:
   // `group` is null unless the pair is a segment, whose config may lack its members.
   VolumeSession(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers,
@@ -82,6 +82,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void handle_message(NodeLink& link, const pb::ServerMessage& message,
                       const Buffer& payload) override;
   void handle_link_change(NodeLink& link) override;
+  void handle_turn() override { advance(); }
   void handle_io_reply(const pb::ServerMessage& message, const Buffer& payload);
   void handle_control_message(MemberRoute& route, const pb::ServerMessage& message);
   void handle_relay_request();
@@ -99,6 +100,7 @@ class VolumeSession final : private NodeLink::Subscriber {
   void advance_primary();
   void announce_abandoned_writes();
   void keep_session_for_peer();
+  bool admit_segment_request(bool may_write);
   void prepare_segment_request(IoQueue::Request& request);
   void advance_mirror();
   void send_watch(MemberRoute& route, bool requests_takeover);
@@ -172,6 +174,11 @@ class VolumeSession final : private NodeLink::Subscriber {
   std::shared_ptr<VolumeLocator::Query> idle_query_;
 
   std::ptrdiff_t reported_request_count_ = 0;
+
+  // The requests of a segment that have waited for the group's I/O limits since `throttled_at_`.
+  std::size_t throttled_count_ = 0;
+  Time throttled_at_;
+  Duration unreported_throttled_wait_{};
 
   // A deposed primary that is cut off from the zone still answers pings, so a request that stays
   // unanswered is also a reason to look for a later config.

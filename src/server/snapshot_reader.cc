@@ -134,6 +134,11 @@ void SnapshotReader::send_reply(const pb::ClientMessage& message, Result<pb::IoR
     if (absl::IsUnavailable(reply.status()))
       envelope.mutable_io()->mutable_controllers()->Add(controllers_.begin(), controllers_.end());
   }
+  if (const Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
+      replica != nullptr && !envelope.io().has_error()) {
+    *envelope.mutable_io()->mutable_limits() = replica->get_config().limits();
+    envelope.mutable_io()->set_change_count(replica->get_config().change_count());
+  }
   envelope.mutable_io()->set_has_no_lease(
       !lease_.covers_volume(PairId(message.volume_id()), runtime_.get_time()));
   connection_.send(envelope, std::move(payload));

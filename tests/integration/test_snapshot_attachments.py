@@ -1,5 +1,7 @@
 """Read-only attachments of snapshots through deletions and failures."""
 
+import time
+
 import nbd
 import pytest
 
@@ -36,6 +38,22 @@ def test_deletion_of_the_volume_ends_the_attachment(cluster, layout):
     cluster.cli.run("volume", "undelete", "db")
     uri = cluster.cli.run("volume", "attach", "db@one", "--read-only")["nbd_uri"]
     assert is_readable(connect_nbd(uri))
+
+
+@pytest.mark.parametrize("layout", [[], ["--segment-size", "1MiB"]], ids=["one pair", "segments"])
+def test_limit_applies_to_the_reads_of_a_snapshot(cluster, layout):
+    _, uri = attach_snapshot(cluster, *layout)
+    cluster.cli.run("volume", "set-limits", "db", "--bandwidth", "4MiB/s")
+    handle = connect_nbd(uri)
+
+    def measure_reads(count):
+        started_at = time.monotonic()
+        for _ in range(count):
+            read_range(handle, 4 * MIB)
+        return time.monotonic() - started_at
+
+    wait_until(lambda: measure_reads(1) > 0.7, "the limit reaches the agent")
+    assert measure_reads(8) > 6.25
 
 
 def test_snapshot_of_a_deleted_volume_can_be_detached(cluster):

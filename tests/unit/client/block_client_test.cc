@@ -443,9 +443,9 @@ TEST_F(BlockClientTest, StalledVolumesDoNotStarveBackgroundOrRoutineQueries) {
   volume_ = nullptr;
   located_pairs_[kVolumeId] = make_config(Epoch(2), third_, second_);
   bool is_located = false;
-  volume_ =
-      client_.open_volume({"a", {"controller:1"}, third_.config, {}, /*snapshot_id=*/1},
-                          {.on_config_changed = [&](const pb::VolumeConfig&) { is_located = true; }});
+  volume_ = client_.open_volume(
+      {"a", {"controller:1"}, third_.config, {}, /*snapshot_id=*/1},
+      {.on_config_changed = [&](const pb::VolumeConfig&) { is_located = true; }});
   for (int count = 0; count < 8; ++count) volume_->restore_idle_session();
   EXPECT_TRUE(world_.run_until([&] { return is_located; }, 1s));
 }
@@ -610,6 +610,50 @@ TEST_F(BlockClientTest, SnapshotEndsAlthoughBothMembersHaveMissedItsDeletion) {
   volume_->restore_idle_session();
   world_.run_for(1s);
   EXPECT_TRUE(absl::IsPermissionDenied(read({0, kBlockSize}).status()));
+}
+
+TEST_F(BlockClientTest, SnapshotFollowsTheLimitsInItsRepliesWithoutRepeatingARequest) {
+  open_snapshot("controller:1");
+  first_.config.mutable_limits()->set_bytes_per_second(kMiB / 4);
+  first_.config.set_change_count(1);
+  second_.config = first_.config;
+  ASSERT_TRUE(read({0, kBlockSize}).ok());
+  Time started_at = host_.get_time();
+  ASSERT_TRUE(read({0, 4 * kMiB}).ok());
+  EXPECT_NEAR(to_seconds(host_.get_time() - started_at), 12, 0.5);
+  EXPECT_EQ(first_.get_count(Body::kSnapshot) + second_.get_count(Body::kSnapshot), 5);
+
+  first_.config.clear_limits();
+  first_.config.set_change_count(2);
+  second_.config = first_.config;
+  ASSERT_TRUE(read({0, kBlockSize}).ok());
+  started_at = host_.get_time();
+  ASSERT_TRUE(read({0, 4 * kMiB}).ok());
+  EXPECT_LT(host_.get_time() - started_at, 1s);
+}
+
+TEST_F(BlockClientTest, WaitOfSegmentsForTheLimitIsReportedAndIsNoStall) {
+  constexpr std::uint64_t kSegmentCount = 8;
+  first_.config = add_layout(first_.config, 4 * kMaxSegmentCount, kSegmentCount);
+  first_.config.mutable_limits()->set_iops(1);
+  located_ = second_.config = first_.config;
+  volume_ = client_.open_volume({"a", {"controller:1"}, first_.config});
+  world_.run_for(1s);
+  locate_count_ = 0;
+  const Time started_at = host_.get_time();
+  Duration total_latency{};
+  for (std::uint64_t index = 0; index < 2 * kSegmentCount; ++index) {
+    volume_->read({index / 2 * kMiB, kBlockSize},
+                  [&](const Result<Buffer>&) { total_latency += host_.get_time() - started_at; });
+  }
+  world_.run_for(20s);
+  double reported_seconds = 0;
+  for (const pb::ClientMessage& message : first_.received)
+    reported_seconds += static_cast<double>(message.io().throttled_microseconds()) / 1e6;
+  EXPECT_GT(total_latency, 100s);
+  EXPECT_NEAR(reported_seconds, to_seconds(total_latency), 1);
+  EXPECT_EQ(second_.get_count(Body::kWatch), 0);
+  EXPECT_EQ(locate_count_, 0);
 }
 
 TEST_F(BlockClientTest, SegmentsOfASnapshotShareOneCheckOfItsExistence) {

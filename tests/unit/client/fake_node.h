@@ -122,6 +122,8 @@ class FakeNode {
     pb::ServerMessage reply = make_reply(message);
     pb::IoReply& result = *reply.mutable_io();
     result.set_has_no_lease(!has_lease);
+    *result.mutable_limits() = config.limits();
+    result.set_change_count(config.change_count());
     if (can_serve && !bad_offsets.contains(read.offset())) {
       return peer.send(
           reply, Buffer::copy_from(std::span(content_).subspan(read.offset(), read.length())));
