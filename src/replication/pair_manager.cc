@@ -334,6 +334,7 @@ bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& pee
     return false;
   }
   replicas_.set_writer_number(replica, merge_writer_numbers(local, peer));
+  replica.set_synced_attachment_number(peer.config().attachment_number());
   return true;
 }
 

@@ -120,6 +120,12 @@ bool ClientService::can_open(const Replica& replica, const pb::Open& open) const
 void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   if (open.writer_number() != 0 && open.writer_number() == replica.get_record().writer_number())
     context_.replicator.get_writers().record_writer(replica, open.lock_id());
+  // A peer of format 2 announces no writer. But a client without an id stands for its whole
+  // attachment, and a pairing in that attachment has settled the writes of all earlier ones.
+  if (open.writer_id() == 0 && replica.is_primary() && open.epoch() == replica.get_epoch() &&
+      replica.get_synced_attachment_number() == open.attachment_number()) {
+    record_last_writer(replica, open);
+  }
   // The client of a later epoch may count the writes of a pair that this node has left.
   if (open.epoch() > replica.get_epoch() || open.acknowledged_sequence() == 0) return;
   context_.replicas.require_sequence(replica, Sequence(open.acknowledged_sequence()));

@@ -1,0 +1,55 @@
+"""Pairs in which one server runs release 0.2.0."""
+
+import nbd
+import pytest
+
+from harness import (
+    BINARY_DIRECTORY, MIB, Cli, Cluster, connect_nbd, poll_command, read_range, wait_until,
+    write_range,
+)
+
+RELEASED_PROGRAM = BINARY_DIRECTORY.parent / "releases" / "48ff492" / "bulkhead"
+pytestmark = pytest.mark.skipif(not RELEASED_PROGRAM.exists(), reason="needs `make build-releases`")
+
+
+class ReleasedCli(Cli):
+    """The daemons that its `dev` commands start also run release 0.2.0."""
+
+    @property
+    def executable(self):
+        return RELEASED_PROGRAM
+
+
+@pytest.fixture
+def released_cluster(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", zones=1, servers_per_zone=2)
+    cluster.cli = ReleasedCli(cluster.config_path)
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        cluster.destroy()
+
+
+def test_upgraded_replica_serves_reads_after_its_old_peer_fails(released_cluster):
+    cluster = released_cluster
+    cluster.create_volume("db", MIB)
+    write_range(connect_nbd(cluster.attach_volume("db")), b"data")
+    cluster.cli.run("volume", "detach", "db")
+    handle = connect_nbd(cluster.attach_volume("db"))
+    assert read_range(handle, 4) == b"data"
+
+    cluster.cli = Cli(cluster.config_path)
+    upgraded_server, old_server = cluster.list_processes("server")
+    for process in cluster.list_processes("controller") + cluster.list_processes("placement"):
+        cluster.restart_processes(process.name)
+    cluster.wait_for_health("db")
+    cluster.stop_processes(upgraded_server.name)
+    wait_until(lambda: cluster.get_volume("db")["health"] != "healthy", "the stop is seen", 60)
+    cluster.start_processes(upgraded_server.name)
+    cluster.wait_for_health("db")
+    assert read_range(handle, 4) == b"data"
+
+    cluster.kill_processes(old_server.name)
+    cookie = handle.aio_pread(nbd.Buffer(4), 0)
+    assert poll_command(handle, cookie, 8), "no reply within 8 s"
