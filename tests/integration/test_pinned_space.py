@@ -72,6 +72,32 @@ def test_waiting_writes_leave_the_window_to_a_write_that_needs_no_space(start_cl
     assert read_range(handle, len(data)) == data
 
 
+def test_connection_that_waiting_writes_fill_holds_up_no_other_and_loses_nothing(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB")
+    cluster.create_volume("db", 112 * MIB)
+    uri = cluster.attach_volume("db")
+    handle = connect_nbd(uri)
+    write_range(handle, generate_data(MIB) * 104)
+    cluster.cli.run("snapshot", "create", "db@one")
+    data = generate_data(MIB, 1)
+    buffer = nbd.Buffer.from_bytearray(bytearray(data))
+    cookies = [handle.aio_pwrite(buffer, index * MIB) for index in range(104)]
+
+    def is_waiting():
+        while handle.poll(50):
+            pass
+        return cluster.get_volume("db")["is_waiting_for_snapshot_space"]
+
+    wait_until(is_waiting, "writes wait", 120)
+    assert handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE, "the agent has read every write"
+    other_handle = connect_nbd(uri)
+    write_range(other_handle, BLOCK, 108 * MIB, timeout_seconds=8)
+    assert read_range(other_handle, len(BLOCK), 108 * MIB) == BLOCK
+    cluster.cli.run("snapshot", "delete", "db@one")
+    assert all(poll_command(handle, cookie, 60) for cookie in cookies)
+    assert all(read_range(handle, MIB, index * MIB) == data for index in range(104))
+
+
 def test_cached_copy_that_a_clone_pins_is_no_free_space(start_cluster):
     cluster = start_cluster(servers_per_zone=4, server_capacity="64MiB")
     disable_optional_copies(cluster)

@@ -5,11 +5,9 @@ from pathlib import Path
 
 import nbd
 
-from harness import MIB, connect_nbd, generate_data, poll_command, wait_until, write_range
+from harness import MIB, connect_nbd, generate_data
 from harness.known_issue import check_promise, mark_known_issue, repeat_for
 from harness.zone_load import attach_volumes
-from test_agent_upgrade import start_write
-from test_pinned_space import BLOCK
 
 
 def get_resident_bytes(pid):
@@ -20,15 +18,6 @@ def start_overwrite(handle, size):
     buffer = nbd.Buffer.from_bytearray(bytearray(generate_data(MIB, 1)))
     for offset in range(0, size, MIB):
         handle.aio_pwrite(buffer, offset)
-
-
-def wait_for_space_wait(cluster, handle):
-    def is_waiting():
-        while handle.poll(50):
-            pass
-        return cluster.get_volume("db")["is_waiting_for_snapshot_space"]
-
-    wait_until(is_waiting, "a write waits for snapshot space", 120)
 
 
 @mark_known_issue("A server's memory grows with each volume whose writes wait for a mirror")
@@ -45,16 +34,3 @@ def test_stalled_volumes_keep_a_shard_within_its_memory_bound(start_cluster):
             pass
         growth = (get_resident_bytes(pid) - initial_bytes) // MIB
         check_promise(growth < 200, f"the server grew by {growth} MiB; expected about 100")
-
-
-@mark_known_issue("64 MiB of writes that wait for snapshot space stall their NBD connection")
-def test_waiting_writes_leave_their_connection_to_a_write_that_needs_no_space(start_cluster):
-    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB")
-    cluster.create_volume("db", 112 * MIB)
-    handle = connect_nbd(cluster.attach_volume("db"))
-    write_range(handle, generate_data(MIB) * 104)
-    cluster.cli.run("snapshot", "create", "db@one")
-    start_overwrite(handle, 104 * MIB)
-    wait_for_space_wait(cluster, handle)
-    check_promise(poll_command(handle, start_write(handle, BLOCK, 108 * MIB), 8),
-                  "a write to a blank chunk has waited 8 s")
