@@ -2,18 +2,10 @@
 
 import pytest
 
-from harness import BINARY_DIRECTORY, MIB, Cli, connect_nbd, read_range, write_range
+from harness import MIB, connect_nbd, read_range, write_range
+from test_mixed_pairs import RELEASED_PROGRAM, ReleasedCli
 
-RELEASED_PROGRAM = BINARY_DIRECTORY.parent / "releases" / "48ff492" / "bulkhead"
 pytestmark = pytest.mark.skipif(not RELEASED_PROGRAM.exists(), reason="needs `make build-releases`")
-
-
-class ReleasedCli(Cli):
-    """The daemons that its `dev` commands start also run release 0.2.0."""
-
-    @property
-    def executable(self):
-        return RELEASED_PROGRAM
 
 
 def test_old_agent_serves_a_detached_volume_and_leaves_the_other_attachment_intact(start_cluster):
