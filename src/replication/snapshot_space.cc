@@ -38,7 +38,7 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_revert(Replica& replica,
   Account& account = get_account(replica);
   if (!refusal) schedule_retry(replica, account);
   // Purges help only if they make room on both members, so the mirror must report its lack too.
-  if (refusal != pb::SNAPSHOT_NOT_REFUSED && refusal != pb::SNAPSHOT_NO_SPACE) return refusal;
+  if (!refusal || *refusal == pb::SNAPSHOT_NOT_HELD) return refusal;
   if (account.last_grant.revert_number() == record.revert_number()) {
     const pb::SnapshotRefusal mirror_refusal = account.last_grant.revert_refusal();
     return mirror_refusal != pb::SNAPSHOT_NOT_REFUSED ? mirror_refusal : refusal;

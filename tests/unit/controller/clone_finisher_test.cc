@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/unit/controller/snapshot_zone.h"
 
@@ -45,6 +46,16 @@ TEST_F(CloneFinisherTest, NewLeaderPurgesAFailedCloneThatNobodyWaitsFor) {
   replace_leader();
   make_replicas_unusable();
   EXPECT_EQ(find_clone(), StatusCode::kNotFound);
+}
+
+// A known issue: the rebuild cannot tell whether the create had succeeded.
+TEST_F(CloneFinisherTest, FailedCloneIsExpectedToRemainAfterALossOfEtcd) {
+  start_clone(1s);
+  lose_etcd(read_all_keys());
+  make_replicas_unusable();
+  const StatusCode code = find_clone();
+  ASSERT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kNotFound));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kNotFound), "NOT_FOUND");
 }
 
 TEST_F(CloneFinisherTest, CreatedCloneIsKeptWhenItsReplicasBecomeUnusable) {
