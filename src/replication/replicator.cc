@@ -284,6 +284,8 @@ void Replicator::advance_commit(Replica& replica) {
   const StreamProgress& progress = replica.get_progress();
   Sequence sequence = std::min(progress.local_durable_sequence, progress.mirror_durable_sequence);
   if (is_bug_injected("acknowledge_without_mirror")) sequence = progress.local_durable_sequence;
+  if (is_bug_injected("acknowledge_before_primary_flush"))
+    sequence = progress.mirror_durable_sequence;
   if (sequence <= replica.get_stored().committed_sequence) return;
   replicas_.commit_writes(replica, sequence);
   on_progress_(replica);

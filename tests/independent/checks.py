@@ -33,16 +33,18 @@ def check_block_atomicity(record: Record) -> Iterator[str]:
             yield f"{volume_id}: {violation}"
 
 
-def is_member_throughout(downtime: Interval, update: Operation,
-                         memberships: list[Membership]) -> bool:
-    """Whether the samples prove that the stopped server was a member during `update`."""
+def is_member_throughout(downtime: Interval, update: Operation, memberships: list[Membership],
+                         lag_seconds: float) -> bool:
+    """Whether the samples prove that the stopped server was a member during `update`.
+
+    A sample may name a primary for `lag_seconds` after the commit of its replacement.
+    """
     after_index = bisect.bisect_right(memberships, update.end, key=lambda sample: sample.start)
     if after_index == len(memberships):
         return False
-    # The API names a replaced primary for up to a lease term after the commit of its replacement.
     after = next((sample for sample in memberships[after_index:]
                   if sample.members[0] != downtime.process
-                  or sample.start > update.end + LEASE_SECONDS), memberships[after_index])
+                  or sample.start > update.end + lag_seconds), memberships[after_index])
     if downtime.process not in after.members:
         return False
     if after.end < downtime.end:
@@ -55,16 +57,18 @@ def is_member_throughout(downtime: Interval, update: Operation,
 
 
 def check_two_live_copies(record: Record) -> Iterator[str]:
+    """etcd's samples have no lag. The API's cover a rebuild, in which etcd's prove nothing."""
     for volume_id, history in record.volumes.items():
         updates = sorted((update for update in history.operations if update.is_acknowledged_update),
                          key=lambda update: update.start)
         starts = [update.start for update in updates]
-        memberships = history.group_memberships()
+        sources = ((history.commits, 0.0), (history.group_memberships(), LEASE_SECONDS))
         for downtime in record.downtimes:
             first_index = bisect.bisect(starts, downtime.start)
             for update in updates[first_index:bisect.bisect(starts, downtime.end)]:
                 if update.end < downtime.end and any(
-                        is_member_throughout(downtime, update, memberships.get(index, []))
+                        is_member_throughout(downtime, update, samples.get(index, []), lag_seconds)
+                        for samples, lag_seconds in sources
                         for index in history.list_segment_indexes(update)):
                     yield (f"{volume_id}: the {update.kind.value} at {update.start:.4f} was "
                            f"acknowledged during {downtime}")

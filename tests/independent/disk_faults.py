@@ -1,6 +1,7 @@
 """Episodes in which servers run on block devices that hang, fail and lose unflushed sectors."""
 
 import contextlib
+import functools
 import os
 import random
 import re
@@ -97,7 +98,17 @@ def run_power_loss_episode(testbed: Testbed, generator: random.Random) -> None:
     testbed.cluster.run_dev("start", *names)
 
 
-def run_failing_disk_episode(testbed: Testbed, generator: random.Random) -> None:
+def hand_primaries_to(testbed: Testbed, name: str) -> None:
+    """A server that stops hands its primaries to their mirrors."""
+    for other in get_names(testbed, "server"):
+        if other != name:
+            with interrupt_process(testbed, other, "stop"):
+                pass
+            testbed.wait_for_recovery()
+
+
+def run_failing_disk_episode(testbed: Testbed, generator: random.Random,
+                             is_primary: bool = False) -> None:
     """A disk hangs, which counts as downtime for P3, and later fails every request."""
     name = choose_member(testbed, generator, generator.choice(testbed.volumes))
 
@@ -112,6 +123,8 @@ def run_failing_disk_episode(testbed: Testbed, generator: random.Random) -> None
 
     with run_on_device(testbed, name, generator) as device:
         testbed.wait_for_recovery()
+        if is_primary:  # The restart on the device has made the server a mirror.
+            hand_primaries_to(testbed, name)
         flaps = choose_flaps(testbed, generator, choose_roles(generator, "agent"), name)
         run_concurrently([hang_disk, *flaps], generator)
         testbed.wait_for_recovery()
@@ -127,4 +140,5 @@ def run_failing_disk_episode(testbed: Testbed, generator: random.Random) -> None
 DISK_EPISODES: dict[str, tuple[Episode, int]] = {
     "power_loss": (run_power_loss_episode, 4),
     "failing_disk": (run_failing_disk_episode, 3),
+    "failing_primary_disk": (functools.partial(run_failing_disk_episode, is_primary=True), 3),
 }

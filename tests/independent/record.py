@@ -53,7 +53,7 @@ class Operation:
 
 @dataclass
 class Membership:
-    """A segment's configuration, as the API reported it between `start` and `end`."""
+    """A segment's configuration, as the API or etcd reported it between `start` and `end`."""
 
     start: float
     end: float
@@ -106,6 +106,8 @@ class VolumeHistory:
     service_periods: list[ServicePeriod] = field(default_factory=list)
     migrations: list[Migration] = field(default_factory=list)
     cells_per_segment: int = sys.maxsize
+    # The samples of etcd, by segment index. `memberships` has those of the API.
+    commits: dict[int, list[Membership]] = field(default_factory=dict)
 
     def group_memberships(self) -> dict[int, list[Membership]]:
         """By segment index."""

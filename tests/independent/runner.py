@@ -7,13 +7,15 @@ import signal
 import threading
 import time
 import traceback
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from independent.api_faults import API_EPISODES
 from independent.availability_faults import AVAILABILITY_EPISODES
-from independent.cluster import Cluster, halt_process
+from independent.checks import RECOVERY_TIMEOUT_SECONDS
+from independent.cluster import Cluster, halt_process, wait_until
+from independent.commit_observer import CommitObserver
 from independent.disk_faults import DISK_EPISODES
 from independent.faults import PROCESS_EPISODES, Episode
 from independent.former_member_faults import FORMER_MEMBER_EPISODES
@@ -73,14 +75,23 @@ def read_both_replicas(testbed: Testbed) -> None:
             testbed.record_image(volume, image, start, time.monotonic())
 
 
+def run_observer(record: Record, observe: Callable[[], None]) -> None:
+    try:
+        observe()
+    except Exception:  # Without its samples, a check would pass.
+        record.abort_reason = traceback.format_exc(limit=-6)
+
+
 def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
     cluster = Cluster(options.previous_program or options.program, options.directory)
     testbed = Testbed(cluster, options.seed, options.requests_per_second, options.has_segments)
     if options.previous_program:
         testbed.record.upgrade_end_time = math.inf
-    observers = [threading.Thread(target=testbed.observe_memberships, daemon=True)]
+    targets = [testbed.observe_memberships, CommitObserver(testbed).observe_commits]
     if options.zone_count > 1:
-        observers.append(threading.Thread(target=testbed.probe_healthy_zone, daemon=True))
+        targets.append(testbed.probe_healthy_zone)
+    observers = [threading.Thread(target=run_observer, args=(testbed.record, target), daemon=True)
+                 for target in targets]
     try:
         cluster.create(options.zone_count, options.server_count, options.shard_count,
                        options.has_namespaces)
@@ -88,8 +99,11 @@ def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
                                 in cluster.get_processes().items() if process["role"] == "server"}
         for volume in testbed.volumes:
             testbed.create_volume(volume)
+        testbed.prioritize_healthy_zone()
         for observer in observers:
             observer.start()
+        wait_until(lambda: all(history.commits for history in testbed.record.volumes.values()),
+                   RECOVERY_TIMEOUT_SECONDS, "a sample of each volume's record in etcd")
         testbed.wait_for_recovery()
         episodes: Iterator[tuple[str, Episode]] = (
             (name, EPISODES[name][0]) for name in episode_names)

@@ -12,6 +12,7 @@ import pytest
 from independent.checks import (
     check_copy_rate, check_fencing, check_io_errors, check_linearizability, check_record,
     check_two_live_copies)
+from independent.commit_observer import append_sample
 from independent.layout import UNALIGNED_LAYOUT
 from independent.linearizability import find_cell_violation
 from independent.record import (
@@ -25,9 +26,6 @@ PROGRAM = REPOSITORY / os.environ.get("BULKHEAD_BUILD_DIRECTORY", "build") / "bi
 RELEASED_PROGRAMS = sorted(PROGRAM.parents[1].glob("releases/*/bulkhead"))
 EPISODE_NAMES = ["budget", "crash", "fencing", "empty_disk", "life_cycle", "old_disk", "outage",
                  "departed_writer"]
-# Tests share their processors, so this limit detects only calls that fail or wait for the other
-# zone. The long run applies the promised 200 ms.
-SHARED_MACHINE_API_LIMIT_SECONDS = 2.0
 
 
 def get_successes(history, kind):
@@ -88,7 +86,7 @@ def exceed_budget(record):
 def test_promises_hold_under_faults(tmp_path):
     options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, requests_per_second=150)
     record = run_episodes(options, EPISODE_NAMES)
-    assert check_record(record, SHARED_MACHINE_API_LIMIT_SECONDS) == {}
+    assert check_record(record) == {}
     assert record.healthy_zone_calls
 
     serialized_record = pickle.dumps(record)
@@ -247,6 +245,22 @@ def test_replaced_primary_may_be_named_for_a_lease_term(last_named_at, is_violat
         make_write(1, 3, 4), downtimes=[Interval(MEMBERS[0], 0, 9)],
         memberships=[Membership(last_named_at, 5.2, 1, MEMBERS),
                      Membership(5.3, 5.4, 2, (MEMBERS[1], "a-server-3"))])
+    assert list(check_record(record)) == ["two_live_copies"] * is_violation
+
+
+@pytest.mark.parametrize("last_sampled_at, is_violation", [(3.999, False), (4.001, True)])
+def test_write_just_before_the_commit_of_a_replacement_is_a_violation(
+        last_sampled_at, is_violation):
+    replacement = Membership(4.01, 4.02, 2, (MEMBERS[1], "a-server-3"))
+    record = make_record(make_write(1, 3, 4), downtimes=[Interval(MEMBERS[0], 0, 9)],
+                         memberships=[Membership(4.9, 5, 1, MEMBERS),
+                                      dataclasses.replace(replacement, start=5.1, end=5.2)])
+    samples = record.volumes["volume"].commits[0] = []
+    for index in reversed(range(500)):
+        start = last_sampled_at - 0.005 * index
+        append_sample(samples, Membership(start, start + 0.001, 1, MEMBERS))
+    append_sample(samples, replacement)
+    assert len(samples) < 50
     assert list(check_record(record)) == ["two_live_copies"] * is_violation
 
 

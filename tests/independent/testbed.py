@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import logging
 import math
+import os
 import threading
 import time
 from collections import deque
@@ -13,10 +14,11 @@ from typing import Any
 
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.client import Client, ClientOptions
-from independent.cluster import AGENTS, ApiConnection, Cluster, CommandError, wait_until
+from independent.cluster import AGENTS, API, ApiConnection, Cluster, CommandError, wait_until
 from independent.layout import BLOCK_LAYOUT, BLOCK_SIZE, SECTOR_LAYOUT, UNALIGNED_LAYOUT, Layout
 from independent.record import (
     ApiCall, KeptCopy, Kind, Membership, Operation, Outcome, Record, ServicePeriod, VolumeHistory)
+from scenarios.resources import set_session_niceness
 
 MIB = 1 << 20
 CHUNK_SIZE = 256 << 10
@@ -29,6 +31,8 @@ SEGMENTED_VOLUME_SHAPES = ((BLOCK_LAYOUT, 16 * MIB, 6), (BLOCK_LAYOUT, 4 * MIB, 
                            (SECTOR_LAYOUT, 2 * MIB, 6), (UNALIGNED_LAYOUT, 2 * MIB - BLOCK_SIZE, 6))
 ZONE = "a"
 HEALTHY_ZONE = "b"
+# Of the healthy zone, the API and its probe, which would share no host with the faulty zone.
+HEALTHY_ZONE_NICENESS = -12
 PROBE_INTERVAL_SECONDS = 0.05
 EXPLANATION_INTERVAL_SECONDS = 7
 # A copy that is kept for any other reason must be released without an operator.
@@ -153,6 +157,8 @@ class Testbed:
 
     def probe_healthy_zone(self) -> None:
         """Takes volumes through their life cycle. A failed call skips the rest of its cycle."""
+        with contextlib.suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), HEALTHY_ZONE_NICENESS)
         api = ApiConnection(self.cluster)
         collection = f"/v1/zones/{HEALTHY_ZONE}/volumes"
         for index in itertools.count():
@@ -207,7 +213,15 @@ class Testbed:
         return {name: process["pid"] for name, process in self.cluster.get_processes().items()
                 if process["role"] == "server"}
 
+    def prioritize_healthy_zone(self) -> None:
+        """Has no effect without root."""
+        for name, process in self.cluster.get_processes().items():
+            if name == API or process["zone"] == HEALTHY_ZONE:
+                with contextlib.suppress(PermissionError):
+                    set_session_niceness(process["pid"], HEALTHY_ZONE_NICENESS)
+
     def begin_episode(self) -> None:
+        self.prioritize_healthy_zone()  # The previous episode may have restarted the API.
         self.server_pids.append(self.get_server_pids())
         self.rolled_back_servers.append(set())
 

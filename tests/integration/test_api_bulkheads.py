@@ -7,7 +7,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness import MIB, Cluster, wait_until
-from harness.api import Api, ApiLoad
+from harness.api import Api, ApiLoad, load_openapi_document
 
 
 # A caller whose handshake waits 10 s for a processor gets no response.
@@ -22,10 +22,11 @@ def test_hung_zone_is_rejected_and_named_while_others_work(
     controllers = [process.name for process in cluster.list_processes("controller", "a")]
     cluster.pause_processes(*controllers)
 
+    load_openapi_document()  # Parsing it takes longer than the call, whose validation needs it.
     started_at = time.monotonic()
     response = api.send("POST", "/v1/zones/a/volumes", body, key | {"Bulkhead-Timeout-Ms": "200"})
     assert (response.status, response.error_code) == (503, "timeout")
-    assert time.monotonic() - started_at < 3 and "Retry-After" in response.headers
+    assert time.monotonic() - started_at < 1.2 and "Retry-After" in response.headers
 
     with ApiLoad(cluster.config_path, "retry", "--zone", "a", "--callers", 1500, "--seconds", 60,
                  "--ignore-retry-after") as storm:

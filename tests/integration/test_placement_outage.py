@@ -26,6 +26,11 @@ def test_writer_resumes_within_the_configured_budget_while_placement_is_down(sta
     started_at = time.monotonic()
     assert "placement" in cluster.cli.run_failing("recovery", "status", "--zone", "a")
     assert time.monotonic() - started_at < 15, "the default timeout is 30 s"
+    # It cannot tell an outage from a new leader that collects inventories, so it uses its timeout.
+    started_at = time.monotonic()
+    assert "placement" in cluster.cli.run_failing(
+        "server", "check-stop", volume["primary"], "--zone", "a", "--timeout", "4s")
+    assert time.monotonic() - started_at < 15, "the default timeout is 30 s"
 
     cluster.start_processes(*names)
     wait_until(lambda: cluster.get_recovery_status()["reporting_node_count"] == 3,

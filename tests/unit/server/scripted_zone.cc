@@ -1,5 +1,7 @@
 #include "tests/unit/server/scripted_zone.h"
 
+#include <cstdlib>
+
 #include "common/check.h"
 #include "common/injected_bug.h"
 #include "sim/null_cipher.h"
@@ -12,7 +14,9 @@ constexpr Duration kTimeout = std::chrono::seconds(10);
 }  // namespace
 
 ScriptedZone::ScriptedZone(const Options& options) : options_(options) {
-  set_injected_bugs("");
+  // Drops the bugs of an earlier test, but not those of a control in tests/unit/CMakeLists.txt.
+  const char* bugs = std::getenv("BULKHEAD_INJECTED_BUGS");
+  set_injected_bugs(bugs != nullptr ? bugs : "");
   listeners_.push_back(serve(controller_, &ScriptedZone::handle_controller_message));
   listeners_.push_back(serve(placement_, &ScriptedZone::handle_report));
   for (std::size_t index = 0; index < servers.size(); ++index) {

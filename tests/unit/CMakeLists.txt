@@ -1,0 +1,24 @@
+# Passes if the unit test `test` of `component`, which passes otherwise, fails with `bug` injected.
+# tests/integration/test_injected_bugs.py requires a control for every bug.
+function(add_unit_bug_test bug component test)
+  add_test(NAME unit_test_catches_${bug} COMMAND ${component}_test --gtest_filter=${test})
+  set_tests_properties(unit_test_catches_${bug} PROPERTIES
+                       ENVIRONMENT BULKHEAD_INJECTED_BUGS=${bug}
+                       PASS_REGULAR_EXPRESSION "FAILED  . ${test}")
+endfunction()
+
+add_unit_bug_test(accept_unconfirmed_config controller
+                  RebuildTest.OutdatedConfigServesNobodyWhileUnknownServersAreLate)
+add_unit_bug_test(delete_on_removal server FormerMemberTest.IsKeptUntilBothMembersHaveAnswered)
+add_unit_bug_test(ignore_client_evidence server
+                  FormerMemberTest.ClientsLaterWriteMakesAnOldDiskSuspectForGood)
+add_unit_bug_test(overwrite_stale_member server
+                  LastResortTargetTest.StaleMemberOfAnotherHistoryIsSetAsideFirst)
+add_unit_bug_test(release_without_snapshots server
+                  ServerSnapshotTest.FormerMemberIsKeptAndSuppliesTheLastCopy)
+add_unit_bug_test(require_full_size server
+                  UndersizedMemberTest.BothServeTheOldSizeUntilTheyCanGrow)
+add_unit_bug_test(skip_startup_check server
+                  NodeTest.OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers)
+add_unit_bug_test(trust_damaged_log server
+                  UnverifiedReplicaTest.NeitherServesNorIsCopiedUntilItsPeerReturns)
