@@ -55,6 +55,7 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
 }
 
 Session::~Session() {
+  context_.free_stalled_bytes += stalled_bytes_;
   flow_->set_demand(0, 0, context_.runtime.get_time());
   // The change lets ClientService clear the replica's writer.
   context_.replicas.notify_change(pair_id_);
@@ -170,6 +171,15 @@ void Session::start_admitted_reads(Replica& replica, Time now) {
 // write enters the log one chunk at a time.
 bool Session::try_sequence_write(Replica& replica, Time now) {
   Request& next = unsequenced_writes_.front();
+  if (std::exchange(next.is_stalled, false)) {
+    stalled_bytes_ -= next.get_transfer_size();
+    context_.free_stalled_bytes += next.get_transfer_size();
+  }
+  if (next.is_suspended) {
+    send_resumption(next);
+    unsequenced_writes_.pop_front();
+    return true;
+  }
   if (!sequence_snapshot_records(context_.runtime, context_.replicator, replica, next.cut))
     return false;
   const bool is_marker = next.kind == pb::IoRequest::SNAPSHOT_MARKER;
@@ -247,6 +257,8 @@ void Session::start_requests(Replica& replica, Time now) {
   if (replica.get_writable_size() < replica.get_config().size_bytes() || !oversized_writes_.empty())
     sort_oversized_writes(replica);
   const bool is_writer_established = role_ == ClientRole::kHolder && establish_writer(replica);
+  if (supports_suspension_ && replica.is_degraded() && !replica.is_paired())
+    suspend_stalled_writes();
   if (unsequenced_writes_.empty()) return;
   now = context_.runtime.get_time();  // A lease must be checked against the present.
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
@@ -333,9 +345,7 @@ void Session::resume_pinning_writes(Replica& replica) {
       (must_wait ? pinning_writes_ : resumed_writes).push_back(std::move(write));
       continue;
     }
-    pb::ServerMessage message = make_message(write.id);
-    message.set_write_resumed(true);
-    connection_.send(message);
+    send_resumption(write);
   }
   if (space.is_waiting_for_space(pair_id_)) {
     has_awaited_space_ = true;
@@ -357,13 +367,39 @@ void Session::suspend_pinning_writes() {
         write.split_length > 0) {
       continue;
     }
-    remove_outstanding(write, context_.runtime.get_time());
-    write.is_suspended = true;
-    write.data = {};
-    pb::ServerMessage message = make_message(write.id);
-    message.set_write_suspended(true);
-    connection_.send(message);
+    suspend_write(write);
   }
+}
+
+// The suspended ones keep their positions, so the session still has a waiting writer.
+void Session::suspend_stalled_writes() {
+  const std::size_t count = std::min(unsequenced_writes_.size(), kMaxSuspendedWriteCount);
+  for (std::size_t i = 0; i < count; ++i) {
+    Request& write = unsequenced_writes_[i];
+    if (write.data.empty() || write.is_stalled || write.split_length > 0) continue;
+    if (write.get_transfer_size() > context_.free_stalled_bytes) {
+      suspend_write(write);
+      continue;
+    }
+    write.is_stalled = true;
+    stalled_bytes_ += write.get_transfer_size();
+    context_.free_stalled_bytes -= write.get_transfer_size();
+  }
+}
+
+void Session::suspend_write(Request& write) {
+  remove_outstanding(write, context_.runtime.get_time());
+  write.is_suspended = true;
+  write.data = {};
+  pb::ServerMessage message = make_message(write.id);
+  message.set_write_suspended(true);
+  connection_.send(message);
+}
+
+void Session::send_resumption(const Request& write) {
+  pb::ServerMessage message = make_message(write.id);
+  message.set_write_resumed(true);
+  connection_.send(message);
 }
 
 // A write that a member has no space for waits until it has, and lets the others pass.

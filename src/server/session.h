@@ -29,6 +29,8 @@ struct SessionContext {
   RoleProver::Context proofs;
   const std::vector<std::string>& controllers;
   ActivityReporter& activity;
+  // What the payloads of writes that wait for a mirror may still take. The others are suspended.
+  std::uint64_t free_stalled_bytes = 0;
   RequestStatistics reads;
   RequestStatistics writes;
   std::function<void(const pb::Proposal&)> send_proposal;
@@ -92,6 +94,7 @@ class Session {
     // ones, which cover `split_length` bytes, get no reply.
     bool is_piece = false;
     bool is_suspended = false;  // See ServerMessage.write_suspended.
+    bool is_stalled = false;    // It has kept its payload while the replica was degraded.
     std::uint64_t split_length = 0;
     // The write's own sequence number, or the last uncommitted write that a read may have seen.
     Sequence sequence;
@@ -125,6 +128,9 @@ class Session {
   void sort_oversized_writes(const Replica& replica);
   void resume_pinning_writes(Replica& replica);
   void suspend_pinning_writes();
+  void suspend_stalled_writes();
+  void suspend_write(Request& write);
+  void send_resumption(const Request& write);
   void remove_outstanding(const Request& request, Time now);
   [[nodiscard]] bool may_sequence_write_to(ByteRange range, Time read_arrived_at) const;
   // Whether the holder lets the peer's `read` start. If need be, it asks its client.
@@ -169,6 +175,7 @@ class Session {
   std::deque<Request> oversized_writes_;
   std::deque<Request> pinning_writes_;  // They wait for space for snapshots, and let others pass.
   bool supports_suspension_ = false;
+  std::uint64_t stalled_bytes_ = 0;     // Taken from SessionContext::free_stalled_bytes.
   std::uint64_t space_generation_ = 0;  // In which all of those were last checked.
   std::deque<Request> sequenced_writes_;
   std::list<Request> unproven_reads_;
