@@ -275,6 +275,13 @@ void Session::start_requests(Replica& replica, Time now) {
 }
 
 bool Session::establish_writer(Replica& replica) {
+  // A hand-back can fence this client before it has told a new primary that it is idle. So until
+  // the migration ends, the members forget its id whenever it has no write.
+  if (replica.get_config().attachment().peer().is_source() && claim_.is_accepted() &&
+      unsequenced_writes_.empty() && oversized_writes_.empty() && pinning_writes_.empty() &&
+      sequenced_writes_.empty()) {
+    has_submitted_write_ = false;
+  }
   // A claim leaves no write behind, so the members forget its client's id as soon as it has a
   // number.
   const bool is_writer =

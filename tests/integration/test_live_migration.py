@@ -4,7 +4,6 @@ import contextlib
 import json
 import socket
 import tempfile
-import time
 from pathlib import Path
 
 import nbd
@@ -283,7 +282,7 @@ def test_source_reads_after_a_hand_back_that_follows_the_death_of_the_primary(st
     migration = Migration(cluster, ["--standby", "off"])
     destination = migration.attach_destination()
     write_range(destination, b"DEST")
-    time.sleep(2)  # The destination settles after 0.5 s without a write.
+    assert read_range(destination, 4) == b"DEST"
     cluster.kill_processes(cluster.get_volume("data")["primary"])
     cluster.cli.run("volume", "hand-back", "data")
     assert read_range(migration.source, 7, timeout_seconds=15) == b"DESTial"
