@@ -99,6 +99,18 @@ start a rebuild of the zone. The soak loses 135 disks an hour, and a real zone f
 Such records had also counted as nodes. That raised the number of slow nodes up to which a zone is
 evacuated rather than taken as overloaded. They no longer count.
 
+## The history of events
+
+**Found by** the soak, in which the faulty zone's controller grew by 62% an hour. The history of events was only suspected.
+
+**Cause.** A second run with the same seed walked the controller's heap every 280 s. Only the chunks of 80 bytes, which is the size of an event, kept growing: there were
+3,124, 5,281, 7,587 and 10,131 after 2,508, 4,551, 6,951 and 9,450 logged events. A standby had none. The history holds 524,288 events, which the soak would reach after 16 hours.
+
+**Fix.** The product is right, and `event_log_test.cc` shows the bound. The check was wrong to expect a flat curve, so it now subtracts 96 bytes for each event that the controller is known
+to have held. Everything else, including the slack of the history's vectors, still counts against the 25%.
+
+**Test.** `test_history_counts_only_the_events_until_the_controller_last_led`.
+
 ## Two faults of the check
 
 - It judged etcd's files from minute 62 and found 33 and 35% an hour in two runs, both constant from

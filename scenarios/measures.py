@@ -1,9 +1,11 @@
 """Pure functions from samples and from the load generator's report to figures."""
 
 import math
-from bisect import bisect_left
+import re
+from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import datetime
 from itertools import pairwise
 from statistics import fmean
 from typing import Any
@@ -11,6 +13,9 @@ from typing import Any
 from scenarios.monitor import CounterSample, ZoneSample
 
 GUEST_TIMEOUT_SECONDS = 30
+# Of src/controller/event_log.h: an event's allocation, its pointer and its index, and the capacity.
+EVENT_BYTES = 80 + 8 + 8
+MAX_EVENT_COUNT = 256 * 2048
 
 
 def compute_quantile(values: Iterable[float], fraction: float) -> float | None:
@@ -29,6 +34,26 @@ def compute_hourly_growth(points: Sequence[tuple[float, float]]) -> float:
                    for part in (points[:count], points[-count:]))
     hours = (points[-count][0] - points[0][0]) / 3600
     return 100 * (fmean(last) - fmean(first)) / first[0] / hours
+
+
+def parse_event_times(controller_log: str) -> list[float]:
+    """Returns the Unix times of the volumes' events, in ascending order."""
+    return sorted(datetime.fromisoformat(text).timestamp()
+                  for text in re.findall(r"(?m)^time=(\S+) .* event=", controller_log))
+
+
+def compute_history_bytes(
+    zone_event_times: Sequence[float], own_event_times: Sequence[float], unix_time: float
+) -> int:
+    """Returns the least memory that a controller has used for events until `unix_time`.
+
+    It had all of the zone's events when it last logged one as the leader.
+    """
+    own_count = bisect_right(own_event_times, unix_time)
+    if own_count == 0:
+        return 0
+    event_count = bisect_right(zone_event_times, own_event_times[own_count - 1])
+    return EVENT_BYTES * min(event_count, MAX_EVENT_COUNT)
 
 
 def summarize_stalls(stalls: Sequence[float]) -> dict[str, float | None]:

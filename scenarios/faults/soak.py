@@ -2,12 +2,13 @@
 
 import logging
 import random
+import time
 from dataclasses import replace
-from itertools import groupby
+from itertools import chain, groupby
 
 from harness import MIB
 from scenarios.faults.random_faults import RANDOM_FAULTS_SECONDS, RandomFaults
-from scenarios.measures import compute_hourly_growth
+from scenarios.measures import compute_history_bytes, compute_hourly_growth, parse_event_times
 from scenarios.monitor import ROLES, ResourceSample
 from scenarios.parameters import Parameters
 from scenarios.run import Run
@@ -21,6 +22,7 @@ TOMBSTONE_WARM_UP_SECONDS = 62 * 60
 LABELS_WITH_TOMBSTONES = ("controller", "placement", "etcd")
 # Dropping tombstones adds revisions, which take space until etcd has compacted them.
 ETCD_FILE_WARM_UP_SECONDS = TOMBSTONE_WARM_UP_SECONDS + 10 * 60
+PRIVATE_MEMORY = "Private memory, MiB"
 DATA_FILES = "Data files, MiB"
 MAX_HOURLY_GROWTH_PERCENT = 25
 ROUNDS_PER_LOG_LINE = 20
@@ -64,18 +66,33 @@ class Soak(RandomFaults):
         sums: dict[tuple[str, str], float] = {}
         for label, names in self.groups.items():
             usages = [sample.usages[name] for name in names]
-            sums["Private memory, MiB", label] = sum(one.private_bytes for one in usages) / MIB
+            sums[PRIVATE_MEMORY, label] = sum(one.private_bytes for one in usages) / MIB
             sums["Open descriptors", label] = sum(one.descriptor_count for one in usages)
             if file_bytes := sum(sample.file_bytes.get(name, 0) for name in names):
                 sums[DATA_FILES, label] = file_bytes / MIB
         return sums
 
+    def _subtract_event_history(
+        self, run: Run, summaries: list[tuple[float, dict[tuple[str, str], float]]]
+    ) -> None:
+        """The history is bounded, but would take 16 hours to fill."""
+        label = "controller with faults"
+        times_by_name = {process.name: parse_event_times(process.log_path.read_text())
+                         for process in run.testbed.select_processes("controller")}
+        zone_times = sorted(chain(*times_by_name.values()))
+        started_at = time.time() - time.monotonic() + run.started_at
+        for seconds, summary in summaries:
+            for name in self.groups[label]:
+                summary[PRIVATE_MEMORY, label] -= compute_history_bytes(
+                    zone_times, times_by_name[name], started_at + seconds) / MIB
+
     def evaluate(self, run: Run) -> None:
         super().evaluate(run)
         summaries = [(sample.time - run.started_at, self._summarize_sample(sample))
                      for sample in run.monitor.resources]
+        self._subtract_event_history(run, summaries)
         for resource, label in sorted(summaries[0][1]):
-            points = [(time, summary[resource, label]) for time, summary in summaries]
+            points = [(seconds, summary[resource, label]) for seconds, summary in summaries]
             run.result.timelines.setdefault(f"{resource} (never restarted)", {})[label] = points
             # A short trial is judged by its end, and fails while etcd still grows.
             start = min(0.8 * points[-1][0], get_warm_up_seconds(resource, label))

@@ -58,3 +58,11 @@ def test_exposure_integrates_the_degraded_count():
 
 def test_unmeasured_criterion_is_not_met():
     assert not Criterion.evaluate("p99", None, "<=", 200).is_met
+
+
+def test_history_counts_only_the_events_until_the_controller_last_led():
+    log = ('time=1970-01-01T00:00:02.000Z level=info message="volume v: event=wait cause=x"\n'
+           'time=1970-01-01T00:00:04.000Z level=info message="another line"\n')
+    own_times = measures.parse_event_times(log)
+    assert [measures.compute_history_bytes([1, 2, 3], own_times, now) for now in (1.5, 9)] == [
+        0, 2 * measures.EVENT_BYTES]
