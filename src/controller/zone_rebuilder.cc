@@ -27,6 +27,7 @@ void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
   copy_shared_fields(config, record);
   record.set_primary_node_id(config.primary().node_id());
   record.set_mirror_node_id(config.mirror().node_id());
+  if (config.were_replicas_created()) record.set_were_replicas_created(true);
   record.set_iops_limit(config.limits().iops());
   record.set_bytes_per_second_limit(config.limits().bytes_per_second());
 }
@@ -175,8 +176,9 @@ void ZoneRebuilder::merge_report(const pb::Register& registration) {
   for (const pb::VolumeConfig& hint : registration.hints()) {
     if (hint.is_deleted()) {
       merge_tombstone(hint.volume_id());
-    } else {
-      merge_config(hint);
+    } else if (Volume* volume = merge_config(hint)) {
+      volume->has_first_hint |=
+          hint.version() == volume->record.version() && !hint.were_replicas_created();
     }
   }
   for (const VolumeId volume_id : convert_integers<VolumeId>(registration.unchecked_volume_ids())) {
@@ -236,6 +238,7 @@ ZoneRebuilder::Volume* ZoneRebuilder::merge_config(const pb::VolumeConfig& confi
     }
   }
   copy_config(config, volume.record);
+  volume.has_first_hint = false;
   return &volume;
 }
 
@@ -368,16 +371,27 @@ void ZoneRebuilder::redo_lost_cutover(Volume& volume) {
   record.set_mirror_node_id(candidate->second);
 }
 
+// Whether the members may create empty replicas of a confirmed pair: it lies beyond its volume's
+// size, or an operator has accepted it although one member never had it and the other is lost.
+bool ZoneRebuilder::is_blank(const Volume& volume) const {
+  if (volume.has_first_hint && volume.holder_ids.empty()) return true;
+  const auto owner = volumes_.find(get_owner_id(volume.record));
+  return volume.record.has_layout() && owner != volumes_.end() &&
+         !owner->second.record.is_unconfirmed() &&
+         get_segment_offset(volume.record) >= get_volume_size(owner->second.record);
+}
+
 // The volume was deleted, or has moved to missing nodes, whose reports will bring it back. Its
 // record is dropped; a tombstone could destroy data.
 bool ZoneRebuilder::was_deleted(const Volume& volume) const {
   const NodeId primary_id(volume.record.primary_node_id());
   const NodeId mirror_id(volume.record.mirror_node_id());
-  // A replaced disk never reports, so its peer decides unless some node still has a replica.
+  // A replaced disk never reports, so its peer decides unless some node still has a replica, or a
+  // hint shows that the peer may have been away since the create.
   const auto is_gone = [&](NodeId id) {
     const NodeState* node = zone_.nodes.find(id);
-    return lacks_replica(volume, id) ||
-           (volume.holder_ids.empty() && node != nullptr && node->record.is_replaced());
+    return lacks_replica(volume, id) || (volume.holder_ids.empty() && !volume.has_first_hint &&
+                                         node != nullptr && node->record.is_replaced());
   };
   return !volume.record.is_deleted() && !volume.has_live_segment &&
          ((lacks_replica(volume, primary_id) && is_gone(mirror_id)) ||
@@ -551,7 +565,7 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
     if (record.is_unconfirmed()) {
       ++unconfirmed_count_;
     } else {
-      record.set_were_replicas_created(true);
+      if (!is_blank(volume)) record.set_were_replicas_created(true);
       record.clear_clone_state();  // The create may have succeeded after the backup.
       record.set_version(counter_floor_);
       record.set_epoch(counter_floor_);

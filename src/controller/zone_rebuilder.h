@@ -40,6 +40,7 @@ class ZoneRebuilder {
     std::uint64_t pending_snapshot_id = 0;  // In the latest config of a first segment.
     // The complete candidates in the epoch of `record`, by source.
     std::map<NodeId, NodeId> candidate_ids;
+    bool has_first_hint = false;  // A node has a hint of its latest config, with its first members.
     bool has_live_segment = false;  // Other than its own pair.
 
     [[nodiscard]] bool is_unsealed_holder(NodeId id) const {
@@ -71,6 +72,7 @@ class ZoneRebuilder {
   [[nodiscard]] bool is_discarded(VolumeId id) const;
   [[nodiscard]] bool is_zone_accepted() const;
   [[nodiscard]] bool is_accepted(const Volume& volume) const;
+  [[nodiscard]] bool is_blank(const Volume& volume) const;
   [[nodiscard]] bool was_deleted(const Volume& volume) const;
   [[nodiscard]] bool is_confirmed(const Volume& volume) const;
   [[nodiscard]] bool are_segments_confirmed(const pb::VolumeRecord& record) const;

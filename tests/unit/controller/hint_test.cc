@@ -183,6 +183,36 @@ TEST_F(HintTest, CreateWaitsUntilAMemberOfEachSegmentHasStoredIt) {
   EXPECT_TRUE(get_node(NodeId(3)).configs.contains(id + 1));
 }
 
+TEST_F(HintTest, CreateOutlivesEtcdAndTheOnlyMemberThatStoredIt) {
+  call_for_volume(kPurge);
+  cut_off_nodes({2});
+  const VolumeId id = create_volume("new");
+  lose_etcd_and_primary({2});
+  EXPECT_EQ(control_rebuild("ACCEPT", id), StatusCode::kOk);
+  world_.run_for(3s);
+  EXPECT_EQ(get_volume("new").config().volume_id(), id);
+  EXPECT_FALSE(get_node(NodeId(2)).configs.at(id).were_replicas_created());
+}
+
+TEST_F(HintTest, RebuildLetsTheMembersCreateASegmentThatAPendingResizeAdds) {
+  const VolumeId id(
+      call_for_volume("create_volume {name: 's' size_bytes: 1048576 segment_size_bytes: 1048576}")
+          .config()
+          .volume_id());
+  cut_off_nodes({4});
+  EXPECT_EQ(get_reason(call("volume {name: 's'} update_volume {size_bytes: 2097152}").status()),
+            pb::Error::OPERATION_PENDING);
+  roll_back_etcd({{kRebuildKey, ""}});
+  world_.run_for(3s);
+  resume_nodes({4});
+  world_.run_for(15s);
+  EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(control_rebuild("ACCEPT", id), StatusCode::kOk);
+  world_.run_for(3s);
+  EXPECT_TRUE(get_node(NodeId(1)).configs.at(id).were_replicas_created());
+  EXPECT_FALSE(get_node(NodeId(4)).configs.at(id + 1).were_replicas_created());
+}
+
 TEST_F(HintTest, PurgeOutlivesEtcdWhileAFormerMemberIsAway) {
   cut_off_nodes({2});
   get_node(NodeId(1)).propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
