@@ -44,33 +44,19 @@ bool EtcdRestorer::replace_etcd(const Backup& backup) {
   if (!can_rebuild(backup)) return false;
   spdlog::debug("RESTORE etcd with {} keys", backup.operations.size());
   for (const auto& host : zone_.get_control_hosts()) host->kill();
+  // A volume whose create has not returned may be lost, or lack segments.
+  for (const auto& [id, history] : zone_.get_volumes()) {
+    if (!workload_.created_volume_ids.contains(get_owner_id(history.back())))
+      zone_.abandon_pair(id);
+  }
   zone_.restore_etcd(backup.operations);
   if (zone_.get_etcd().get_erase_count() == 1) decide_rebuild();
   return true;
 }
 
-// Idempotency keys, the witness of a later rollback, and a blank volume that no member has stored
-// are lost.
+// Idempotency keys and the witness of a later rollback are lost.
 bool EtcdRestorer::can_rebuild(const Backup& backup) const {
-  return backup.rollback_count == victim_.get_rollback_count() &&
-         workload_.pending_call_count == 0 &&
-         std::ranges::all_of(zone_.get_volumes(), [this](const auto& entry) {
-           return is_created_and_resized(entry.second);
-         });
-}
-
-bool EtcdRestorer::is_created_and_resized(const Zone::RecordHistory& history) const {
-  const pb::VolumeRecord& latest = history.back();
-  if (latest.is_deleted()) return true;
-  const auto first = std::ranges::find_if(history, [&](const pb::VolumeRecord& record) {
-    return get_volume_size(record) == get_volume_size(latest);
-  });
-  return std::ranges::any_of(zone_.get_members(latest), [&](const ServerHost* server) {
-    Node* node = server != &victim_ ? server->get_node() : nullptr;
-    const Replica* replica =
-        node != nullptr ? node->get_replicas().find_replica(PairId(latest.volume_id())) : nullptr;
-    return replica != nullptr && replica->get_durable_version() >= first->version();
-  });
+  return backup.rollback_count == victim_.get_rollback_count() && workload_.pending_call_count == 0;
 }
 
 void EtcdRestorer::decide_rebuild() {
@@ -90,6 +76,7 @@ void EtcdRestorer::decide_rebuild() {
                                                               : pb::ControlRebuild::ACCEPT,
                          id);
   }
+  zone_.forget_lost_segments();
 }
 
 // The operator knows the zone's servers, and which of them are lost for good.

@@ -8,7 +8,7 @@
 namespace bulkhead::sim {
 
 // Loses the zone's etcd and follows docs/etcd-recovery.md: it restores a backup, decides what the
-// rebuild leaves in doubt, and deletes again the volumes whose purge had not returned.
+// rebuild leaves in doubt, and deletes the volumes whose create or purge had not returned.
 class EtcdRestorer {
  public:
   EtcdRestorer(Workload& workload, const ServerHost& victim);
@@ -29,7 +29,6 @@ class EtcdRestorer {
 
   bool replace_etcd(const Backup& backup);
   [[nodiscard]] bool can_rebuild(const Backup& backup) const;
-  [[nodiscard]] bool is_created_and_resized(const Zone::RecordHistory& history) const;
   void decide_rebuild();
   [[nodiscard]] bool have_all_servers_reported() const;
   void send_decision(pb::ControlRebuild::Action action, VolumeId id);

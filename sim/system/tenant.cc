@@ -17,9 +17,14 @@ using namespace std::chrono_literals;
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kTenantPollInterval = 50ms;
 
-// Whether the tenant can repeat the call safely after etcd has lost its idempotency key.
-bool is_repeatable(const pb::ControllerRequest& request) {
-  return !request.has_create_volume() && !request.has_update_volume();
+// Whether a create has met the volume of its first attempt, which the operator deletes after a loss
+// of etcd.
+bool has_found_abandoned_volume(const Zone& zone, const pb::ControllerRequest& request,
+                                const Result<pb::ControllerReply>& reply) {
+  if (!request.has_create_volume()) return false;
+  return reply.ok()
+             ? zone.was_deleted_before_restore(VolumeId(reply->volume().config().volume_id()))
+             : absl::IsAlreadyExists(reply.status()) || absl::IsAborted(reply.status());
 }
 
 // Whether a repetition without its idempotency key gets `status` because the first call succeeded.
@@ -140,6 +145,7 @@ void Tenant::create_volume() {
   request.mutable_create_volume()->set_size_bytes(random_.draw_between(1, max_block_count) *
                                                   kBlockSize);
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
+    if (!reply.ok()) return create_volume();
     volume_id_ = VolumeId(reply->volume().config().volume_id());
     contexts_.push_back({workload_.world, workload_.verdict, workload_.durability,
                          workload_.io_profile, workload_.counters,
@@ -394,7 +400,6 @@ void Tenant::call_controller(pb::ControllerRequest request, const Continuation& 
   request.set_idempotency_key(std::to_string(++request_count_));
   if (!request.has_volume()) request.mutable_volume()->set_volume_id(volume_id_);
   pending_action_ = request.GetDescriptor()->FindFieldByNumber(request.body_case())->name();
-  if (!is_repeatable(request)) ++workload_.pending_call_count;
   send_request(request, workload_.zone.get_etcd().get_erase_count(), continuation);
   // A late duplicate could create a clone after the tenant has accepted its refusal.
   if (random_.draw_chance(workload_.duplicate_call_probability) &&
@@ -439,10 +444,13 @@ void Tenant::send_request(const pb::ControllerRequest& request, std::uint64_t er
       request, kCallTimeout,
       [this, request, erase_count, continuation](const Result<pb::ControllerReply>& reply) {
         const bool is_key_lost = erase_count != workload_.zone.get_etcd().get_erase_count();
+        if (is_key_lost && has_found_abandoned_volume(workload_.zone, request, reply))
+          return continuation(absl::AlreadyExistsError("the create was abandoned"));
         if (reply.ok() || is_refusal_allowed(request, reply.status()) ||
             (is_key_lost && has_taken_effect(request, reply.status())) ||
             (has_rebuild_ended_attachment_ && reports_ended_attachment(request, reply.status()))) {
-          if (!is_repeatable(request)) --workload_.pending_call_count;
+          if (reply.ok() && request.has_create_volume())
+            workload_.created_volume_ids.emplace(reply->volume().config().volume_id());
           if (reply.ok() && reply->volume().config().is_deleted())
             workload_.purged_volume_ids.emplace(reply->volume().config().volume_id());
           if (has_rebuild_ended_attachment_) return replace_attachment();

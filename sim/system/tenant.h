@@ -45,8 +45,10 @@ struct Workload {
   std::vector<std::function<void()>> agent_restarters;
   IoCounters counters;
   double duplicate_call_probability = 0;
-  // Calls that rely on their idempotency keys. They postpone a loss of etcd.
+  // Late duplicates rely on their idempotency keys. They and the operator's decisions postpone a
+  // loss of etcd.
   std::size_t pending_call_count = 0;
+  std::set<VolumeId> created_volume_ids;  // Their create has returned success.
   std::set<VolumeId> purged_volume_ids;  // Their purge has returned success.
 };
 

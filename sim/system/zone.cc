@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "controller/etcd_keys.h"
 #include "placement/placement_service.h"
+#include "protocol/segment_layout.h"
 #include "sim/null_cipher.h"
 
 namespace bulkhead::sim {
@@ -137,9 +138,26 @@ void Zone::call_until_answered(const pb::ControllerRequest& request) {
   });
 }
 
+void Zone::abandon_pair(VolumeId id) {
+  RecordHistory& history = volumes_.at(id);
+  if (history.back().is_deleted()) return;
+  pb::VolumeRecord tombstone = history.back();
+  tombstone.set_is_deleted(true);
+  history.push_back(std::move(tombstone));
+}
+
+void Zone::forget_lost_segments() {
+  for (const VolumeId id : std::exchange(unrebuilt_ids_, {})) {
+    const pb::VolumeRecord& record = volumes_.at(id).back();
+    const pb::VolumeRecord& volume = volumes_.at(get_owner_id(record)).back();
+    if (volume.has_layout() && get_segment_index(record) >= count_segments(volume.layout()))
+      volumes_.erase(id);
+  }
+}
+
 void Zone::restore_etcd(const std::vector<Etcd::Operation>& operations) {
   for (const auto& [id, history] : volumes_) {
-    if (history.back().is_deleted()) deleted_before_restore_ids_.insert(id);
+    (history.back().is_deleted() ? deleted_before_restore_ids_ : unrebuilt_ids_).insert(id);
   }
   for (auto& [id, node] : nodes_) node.clear_mark();
   etcd_.erase();
@@ -207,6 +225,7 @@ void Zone::record_volume(pb::VolumeRecord record) {
     if (!record.is_deleted()) resurrection_observer_(record);
     return;
   }
+  unrebuilt_ids_.erase(VolumeId(record.volume_id()));
   RecordHistory& history = volumes_[VolumeId(record.volume_id())];
   // A deferred record is later written again, to its own key.
   if (!history.empty() && history.back().SerializeAsString() == record.SerializeAsString() &&

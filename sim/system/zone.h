@@ -66,6 +66,10 @@ class Zone {
   // Repeats the request until a controller gives a definite answer, whichever that is.
   void call_until_answered(const pb::ControllerRequest& request);
 
+  // Before a restore: the pair counts as deleted from now on.
+  void abandon_pair(VolumeId id);
+  // After a rebuild: drops the segments of a pending resize that no server had stored.
+  void forget_lost_segments();
   // Replaces etcd by an empty one, and commits `operations`.
   void restore_etcd(const std::vector<Etcd::Operation>& operations);
   [[nodiscard]] bool is_rebuilding();
@@ -101,6 +105,7 @@ class Zone {
   std::map<VolumeId, RecordHistory> volumes_;
   std::map<NodeId, pb::NodeRecord> nodes_;
   std::set<VolumeId> deleted_before_restore_ids_;
+  std::set<VolumeId> unrebuilt_ids_;  // No controller has committed them since the last restore.
   bool is_restoring_ = false;
   std::vector<std::function<void()>> restore_observers_;
   std::function<void(const pb::VolumeRecord&)> resurrection_observer_;
