@@ -49,7 +49,7 @@ struct Workload {
   // loss of etcd.
   std::size_t pending_call_count = 0;
   std::set<VolumeId> created_volume_ids;  // Their create has returned success.
-  std::set<VolumeId> purged_volume_ids;  // Their purge has returned success.
+  std::set<VolumeId> purged_volume_ids;   // Their purge has returned success.
 };
 
 // Owns one volume at a time, and takes it through its life cycle, one action after another.
