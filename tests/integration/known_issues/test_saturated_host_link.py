@@ -1,0 +1,53 @@
+"""Volumes that together fill the link of their compute host."""
+
+import json
+import os
+import subprocess
+import time
+
+import nbd
+import pytest
+
+from harness import MIB, connect_nbd, generate_data, write_range
+from harness.known_issue import check_promise, mark_known_issue
+from harness.zone_load import attach_volumes
+
+VOLUME_COUNT = 30
+LINK_BITS_PER_SECOND = 100_000_000
+FAIR_REPLY_INTERVAL_SECONDS = VOLUME_COUNT * MIB * 8 / LINK_BITS_PER_SECOND
+
+
+def limit_link_to_agent(cluster):
+    prefix = ["ip", "netns", "exec", cluster.get_router_namespace()]
+    routes = subprocess.check_output(
+        [*prefix, "ip", "-j", "route", "get", cluster.get_process("agent-1").host], timeout=30)
+    subprocess.run([*prefix, "tc", "qdisc", "replace", "dev", json.loads(routes)[0]["dev"], "root",
+                    "tbf", "rate", f"{LINK_BITS_PER_SECOND}bit", "burst", "256k", "latency", "50ms"],
+                   check=True, timeout=30)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+@mark_known_issue("A saturated link of a compute host is shared unevenly among its volumes")
+def test_each_volume_gets_a_third_of_its_fair_share_of_a_saturated_link(start_cluster):
+    cluster = start_cluster(netns=True, servers_per_zone=10, shards=2, set="agent.thread_count=1")
+    handles = [connect_nbd(volume["nbd_uri"])
+               for volume in attach_volumes(cluster, VOLUME_COUNT, 2 * MIB)]
+    for handle in handles:
+        write_range(handle, generate_data(2 * MIB))
+    limit_link_to_agent(cluster)
+    buffer = nbd.Buffer(MIB)
+    cookies = {(handle, offset): handle.aio_pread(buffer, offset)
+               for handle in handles for offset in (0, MIB)}
+    started_at = time.monotonic()
+    reply_times = dict.fromkeys(handles, started_at)
+    while (now := time.monotonic()) < started_at + 120:
+        for (handle, offset), cookie in cookies.items():
+            while handle.poll(0):
+                pass
+            if handle.aio_command_completed(cookie):
+                reply_times[handle] = now
+                cookies[handle, offset] = handle.aio_pread(buffer, offset)
+        wait_seconds = now - min(reply_times.values())
+        check_promise(wait_seconds < 3 * FAIR_REPLY_INTERVAL_SECONDS,
+                      f"a volume has had no reply for {wait_seconds:.1f} s")
+        time.sleep(0.01)
