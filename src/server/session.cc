@@ -15,6 +15,8 @@ constexpr std::size_t kMaxSuspendedWriteCount = 4096;
 constexpr std::size_t kMaxOutstandingCount = 1024;
 constexpr std::uint64_t kMaxOutstandingBytes = 32 * kMiB;
 // An idle volume saves up this much of its I/O limits.
+// Far above any real sum, and low enough that the totals cannot overflow.
+constexpr std::uint64_t kMaxClientWaitMicroseconds = std::uint64_t{1} << 36;
 constexpr Duration kLimitBurst = std::chrono::seconds(1);
 constexpr Duration kSuccessionRetryInterval = std::chrono::milliseconds(500);
 // Within this time, a client whose claim has lost notices that in another segment.
@@ -119,6 +121,11 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
   }
   if (request.is_base_read && request.kind == pb::IoRequest::BLOCK_STATUS)
     claim_unix_nanoseconds_ = io.claim_unix_nanoseconds();
+  // No server sees a segment's wait for the limits of its whole volume.
+  const std::chrono::microseconds client_wait(
+      std::min(io.throttled_microseconds(), kMaxClientWaitMicroseconds));
+  (request.is_write() ? totals_->writes : totals_->reads).wait += client_wait;
+  totals_->throttled_wait += client_wait;
   const Time now = request.arrived_at;
   outstanding_work_size_ += request.get_work_size();
   flow_->set_demand(outstanding_count_, outstanding_work_size_, now);

@@ -22,8 +22,8 @@ def limit_link_to_agent(cluster):
     routes = subprocess.check_output(
         [*prefix, "ip", "-j", "route", "get", cluster.get_process("agent-1").host], timeout=30)
     subprocess.run([*prefix, "tc", "qdisc", "replace", "dev", json.loads(routes)[0]["dev"], "root",
-                    "tbf", "rate", f"{LINK_BITS_PER_SECOND}bit", "burst", "256k", "latency", "50ms"],
-                   check=True, timeout=30)
+                    "tbf", "rate", f"{LINK_BITS_PER_SECOND}bit", "burst", "256k",
+                    "latency", "50ms"], check=True, timeout=30)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")

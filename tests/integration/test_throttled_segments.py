@@ -1,5 +1,6 @@
+"""The activity of a segmented volume includes its waits in the agent."""
+
 from harness import MIB, connect_nbd, poll_command, wait_until
-from harness.known_issue import check_promise, mark_known_issue
 from test_agent_upgrade import start_write
 
 SEGMENT_COUNT = 16
@@ -7,7 +8,6 @@ IOPS_LIMIT = 8  # No segment reaches it alone, so the requests wait only in the 
 MEASURED_WRITE_COUNT = 8 * IOPS_LIMIT
 
 
-@mark_known_issue("A segmented volume that waits for its I/O limit is reported as not throttled")
 def test_segmented_volume_reports_that_it_is_throttled(cluster):
     cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", SEGMENT_COUNT * MIB,
                     "--segment-size", MIB, "--iops", IOPS_LIMIT)
@@ -22,4 +22,4 @@ def test_segmented_volume_reports_that_it_is_throttled(cluster):
         assert poll_command(handle, cookies[index], 60)
         cookies.append(start_segment_write(index))
     activity = wait_until(lambda: cluster.get_volume("db").get("activity"), "db has an activity")
-    check_promise(activity["is_throttled"], f"the activity is {activity}")
+    assert activity["is_throttled"], activity
