@@ -35,6 +35,7 @@ class UnverifiedReplicaTest : public testing::Test, public ScriptedZone {
       if (earlier_image.contains(offset) && earlier_image.at(offset) == block) continue;
       auto damaged_block = std::make_shared<sim::Medium::Block>(*block);
       damaged_block->at(100) ^= 0x11;  // One bit would leave the records identifiable.
+      damaged_block->back() ^= 0x11;   // So would the batch's trailer.
       block = damaged_block;
     }
     servers[index].medium->restore(damaged_image);
