@@ -26,6 +26,11 @@ needs those writes, so the clone only has to be listed, exported, discarded and 
 Servers list their former members in the inventory. Placement tries them last. It also counts their reservation as room, because a full server
 that held a former member had been no target even when it could be released.
 
+**What the first version got wrong.** A server enabled all this one save of its state too late, so only after a restart. Every test had restarted the former member, and
+only the script with the audit showed it. The simulator found two more faults under scattered rot. An interrupted copy did not count as the removed member,
+whose inexact block alone is taken. And a source that had found its bad blocks by their checksums still cleared the chunk, and then stopped inside it, which lost
+the block. The target now puts off the clearing until the chunk's last piece.
+
 **Cost.** A replica cannot be promoted once a copy has begun on it, and a writer's late proof does not release a copy that is set aside.
 Setting a copy aside needs the volume's size and its stored bytes as free space. Without that, writes still wait, now with the reason `kept_copy`.
 A chunk with a bad block is sent whole, with its zeros. All of it needs feature level 3.

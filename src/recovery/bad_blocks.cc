@@ -112,12 +112,19 @@ BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId memb
       kept.source_node_id() == member_id ||
       store.get_block_version(id, offset) <=
           std::max(shared_sequence, copy.get_watermarks().find_span(index).sequence);
-  if (origin.sequence <= shared_sequence && !origin.has_uncommitted_write && is_unchanged &&
-      !find_block_origin(store, id, offset)) {
-    return BlockMatch::kExact;
-  }
-  return kept.cutover_epoch() >= origin.cutover_epoch ? BlockMatch::kAcknowledged
-                                                      : BlockMatch::kNone;
+  const bool has_acknowledged_writes = kept.cutover_epoch() >= origin.cutover_epoch;
+  const bool has_members_writes = origin.has_uncommitted_write
+                                      ? has_acknowledged_writes && shared_sequence != 0 &&
+                                            kept.last_sequence() >= shared_sequence
+                                      : origin.sequence <= shared_sequence;
+  // The removed member keeps even its own write under a source's mark.
+  const std::optional<BlockOrigin> mark = find_block_origin(store, id, offset);
+  const bool may_have_own_write =
+      mark && (mark->sequence == kUnknownVersion ||
+               is_removed_from_pair(store.get_node_id(), Epoch(kept.cutover_epoch()),
+                                    history.get_list(), origin.cutover_epoch));
+  if (has_members_writes && is_unchanged && !may_have_own_write) return BlockMatch::kExact;
+  return has_acknowledged_writes ? BlockMatch::kAcknowledged : BlockMatch::kNone;
 }
 
 // The pair takes such a block like an exact one. So it is kept only if the source's mark proves
@@ -133,9 +140,12 @@ bool keeps_own_block(const Store& store, const Replica& candidate, NodeId source
   const auto has_kept_mark = [&](const pb::Cutover& cutover) {
     return cutover.epoch() <= origin.cutover_epoch || cutover.has_copied_all_marks();
   };
+  const Epoch former_epoch(candidate.get_record().kept_blocks().cutover_epoch());
   return match == BlockMatch::kExact ||
          (match == BlockMatch::kAcknowledged &&
           origin.cutover_epoch < history.get_cutover_epoch() &&
+          is_removed_from_pair(store.get_node_id(), former_epoch, history.get_list(),
+                               origin.cutover_epoch) &&
           std::ranges::all_of(history.get_list().cutovers(), has_kept_mark));
 }
 

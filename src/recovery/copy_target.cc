@@ -170,6 +170,8 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
     return false;
   }
   const std::uint64_t index = range.offset / kChunkSize;
+  if (replica.get_record().has_kept_blocks() && !payload.empty())
+    defer_clearing(replica.get_id(), *entry.message.mutable_copy_data(), range);
   const Sequence version = choose_version(replica.get_id(), data);
   if (data.clears_chunk() && payload.size() < kChunkSize) {
     // A crash may keep the cleared chunk without the payload.
@@ -206,6 +208,25 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   ++candidates_.at(replica.get_id()).received_count;
   acknowledge_data(replica.get_id());
   return true;
+}
+
+// A copy that stopped after clearing a chunk would have destroyed blocks that a member may lack. So
+// only the blocks that the source has left out are zeroed, with the chunk's last piece.
+void CopyTarget::defer_clearing(PairId id, pb::CopyData& data, ByteRange range) {
+  const std::uint64_t index = range.offset / kChunkSize;
+  std::uint64_t& mask = candidates_.at(id).uncleared_mask;
+  if (data.clears_chunk()) mask = store_.get_written_blocks(id, index);
+  data.clear_clears_chunk();
+  mask &= ~compute_block_mask(index, range);
+  if (data.is_chunk_continued()) return;
+  const Sequence version = std::max(store_.get_chunk_version(id, index), choose_version(id, data));
+  while (mask != 0) {
+    const int first_block = std::countr_zero(mask);
+    const ByteRange run{index * kChunkSize + first_block * kBlockSize,
+                        std::countr_one(mask >> first_block) * kBlockSize};
+    mask &= ~compute_block_mask(index, run);
+    store_.install_blocks(id, run.offset, {.data = Buffer::allocate_zeroed(run.length)}, version);
+  }
 }
 
 bool CopyTarget::clear_following_chunks(const Replica& replica, const pb::CopyData& data,

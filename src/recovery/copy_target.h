@@ -41,7 +41,8 @@ class CopyTarget {
     std::uint64_t received_count = 0;
     Time paused_until = Time::min();  // See StandbyPacer. It delays acknowledgements.
     bool is_flush_pending = false;
-    bool is_out_of_space = false;  // For the chunks that it shares with clones.
+    bool is_out_of_space = false;      // For the chunks that it shares with clones.
+    std::uint64_t uncleared_mask = 0;  // Of the chunk in progress. See defer_clearing().
     bool is_source_of_level1 = false;
     std::shared_ptr<DirtyChunkLister> lister;  // Of the latest list.
     Time idle_since;  // The last message or probe of a running copy, or its end.
@@ -55,6 +56,7 @@ class CopyTarget {
   void continue_chunk_list(PairId id, bool is_first_list);
   bool install_data(Replica& replica, CopyInbox::Entry& entry);
   [[nodiscard]] Sequence choose_version(PairId id, const pb::CopyData& data) const;
+  void defer_clearing(PairId id, pb::CopyData& data, ByteRange range);
   bool clear_following_chunks(const Replica& replica, const pb::CopyData& data, Sequence version);
   bool make_room_for_install(PairId id, ByteRange range);
   void install_payload(const Replica& replica, const pb::CopyData& data, const Buffer& payload,

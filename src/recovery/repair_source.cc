@@ -49,9 +49,12 @@ bool may_hold_lost_content(ReplicaTable& replicas, const pb::PeerMessage& messag
 
 // Whether `former` is the member whose removal ended the pair in which the block was found bad.
 bool is_removed_member(const Store& store, const Replica& former, const pb::FetchBlock& request) {
-  return !former.get_record().is_unused_copy() && !former.get_record().is_partial() &&
-         is_removed_from_pair(store.get_node_id(), Epoch(former.get_record().cutover_epoch()),
-                              request.history(), Epoch(request.epoch()));
+  const pb::ReplicaRecord& record = former.get_record();
+  if (record.is_unused_copy() || (record.is_partial() && !record.has_kept_blocks())) return false;
+  const Epoch cutover_epoch(record.is_partial() ? record.kept_blocks().cutover_epoch()
+                                                : record.cutover_epoch());
+  return is_removed_from_pair(store.get_node_id(), cutover_epoch, request.history(),
+                              Epoch(request.epoch()));
 }
 
 bool needs_write(const Store& store, const Replica& replica, const pb::FetchBlock& request) {

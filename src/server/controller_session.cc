@@ -239,9 +239,11 @@ void ControllerSession::save_relay_stopped(bool is_stopped) {
 }
 
 void ControllerSession::save_state() {
-  if (get_feature_level() >= FeatureLevel::kLevel3) replicas_.enable_kept_copy_reuse();
   store_.set_node_metadata(state_.SerializeAsString());
-  store_.flush([this, state = state_] { durable_state_ = state; });
+  store_.flush([this, state = state_] {
+    durable_state_ = state;
+    if (get_feature_level() >= FeatureLevel::kLevel3) replicas_.enable_kept_copy_reuse();
+  });
 }
 
 // A copy that began after Register was sent may have ended, and this node may have been replaced

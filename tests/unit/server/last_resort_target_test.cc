@@ -100,6 +100,28 @@ TEST_F(LastResortTargetTest, FormerMemberThatHasSuppliedABlockTakesTheCopy) {
   EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
 }
 
+TEST_F(LastResortTargetTest, FormerMemberTakesTheCopyDuringTheAudit) {
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(2s);
+  grant_copy(0, 2, pb::CopyGrant::MOVE, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[0].grants.clear_copies();
+  commit_epoch(0, 2, {0, 1, 2});
+  kill_server(2);
+  world.run_for(2s);
+  const auto continue_audit = [&] {
+    get_table(0).set_audit(*find_replica(0), pb::AUDIT_READING);
+    return find_replica(1)->get_record().has_kept_blocks();
+  };
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, 0);
+  ASSERT_FALSE(world.run_until(continue_audit, 15s));
+  ASSERT_EQ(find_replica(1)->decide_release(), Disposal::kKeepMissingBlocks);
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(world.run_until(continue_audit, 5s));
+  remirror(0, 1);
+  EXPECT_TRUE(write_value(writer_, kSecondBlock, 'b'));
+}
+
 // Only a pair can take a block that may differ by an unacknowledged write.
 TEST_F(LastResortTargetTest, ErrorMarkerDoesNotReplaceAnUndecidedBlock) {
   strand_write(writer_, kFirstBlock, 'b');
@@ -138,6 +160,31 @@ TEST_F(LastResortTargetTest, InterruptedCopySuppliesItsBlockToTheOtherMember) {
   EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
   EXPECT_EQ(read_value(writer_, kSecondBlock), 'b');
   EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+}
+
+// The restart of the source makes it send the whole chunk, in pieces.
+TEST_F(LastResortTargetTest, CopyThatStopsInsideAChunkLeavesItsLastBlock) {
+  constexpr ByteRange kLastBlock{kChunkSize - kBlockSize, kBlockSize};
+  ASSERT_TRUE(write_value(writer_, kLastBlock, 'z'));
+  world.run_for(10s);
+  kill_server(1);
+  corrupt_blocks(0, 'z');
+  remirror(0, 2);
+  ASSERT_TRUE(write_value(writer_, {0, kLastBlock.offset}, 'b'));
+  kill_server(2);
+  start_server(1);
+  ASSERT_EQ(read_value(writer_, kLastBlock), 'z');
+  world.run_for(10s);
+  kill_server(0);
+  start_server(0);
+  remove_peer(0);
+  begin_slow_copy(0, 1);
+  auto value = std::make_shared<char>();
+  servers[1].shard->get_store()->read(kVolumeId, kLastBlock, [value](const ReadResult& content) {
+    *value = content.data.as_string_view().front();
+  });
+  world.run_for(100ms);
+  EXPECT_EQ(*value, 'z');
 }
 
 TEST_F(LastResortTargetTest, CopyWithLaterWritesIsSetAsideUntilItIsDiscarded) {
