@@ -8,6 +8,8 @@
 
 **Fix.** From feature level 3 the record says that the create is unfinished. `CloneFinisher` commits its outcome, with or without a caller, and success is reported only after that commit. An unfinished clone that fails is purged, unless it has been attached, snapshotted or deleted meanwhile. A rebuild of etcd clears the state, because the backup may precede the success.
 
+The simulator then found that a repeated create was told that its volume had been created and deleted. It now gets the cause of the failure.
+
 **Cost.** One more write to etcd for each clone. Below level 3, and after a rebuild during the create, the volume stays and the error says to delete it.
 
 **Tests.** `CloneFinisherTest`. The simulator's tenant no longer deletes a failed clone.

@@ -497,6 +497,8 @@ Status check_repeated_create(const pb::VolumeRecord& existing,
                       existing.name(), existing.created_size_bytes());
   }
   BULKHEAD_RETURN_IF_ERROR(check_same_body(existing, request));
+  // The repetition gets the same error as the first call.
+  if (existing.clone_state() == pb::VolumeRecord::CLONE_FAILED) return {};
   if (existing.is_deleted() || is_soft_deleted(existing)) {
     return make_error(StatusCode::kAborted,
                       "the idempotency key created volume {}, which was deleted: use a new key",

@@ -46,6 +46,7 @@ TEST_F(CloneFinisherTest, NewLeaderPurgesAFailedCloneThatNobodyWaitsFor) {
   replace_leader();
   make_replicas_unusable();
   EXPECT_EQ(find_clone(), StatusCode::kNotFound);
+  EXPECT_THAT(get_error_message(kCloneRequest), testing::HasSubstr("was not created"));
 }
 
 // A known issue: the rebuild cannot tell whether the create had succeeded.
