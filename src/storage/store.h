@@ -274,7 +274,7 @@ class Store {
   // The scrubber's progress, in at most 256 bytes.
   [[nodiscard]] virtual const std::string& get_scrub_state() const = 0;
   virtual void set_scrub_state(std::string state) = 0;
-  // The one exception to the prefix that a crash keeps. It is durable before the damaged batch is
+  // An exception to the prefix that a crash keeps. It is durable before the damaged batch is
   // gone, and stays set, across restarts too, until it is cleared.
   [[nodiscard]] virtual const std::optional<LogDamage>& get_log_damage() const = 0;
   virtual void clear_log_damage() = 0;
@@ -297,8 +297,8 @@ class Store {
   virtual void set_eviction_handler(Callback evict_replica) = 0;
   // Gives up the whole chunks beyond `size` that follow the last one written or trimmed.
   virtual void shrink_replica(PairId id, std::uint64_t size) = 0;
-  // Deletes its snapshots too. The id may be created again at once. Reads and listings in flight
-  // of any deleted image complete with unspecified content.
+  // Deletes its snapshots too, and frees the id at once. Reads and listings in flight complete with
+  // unspecified content. On a full file system, a crash may keep it without earlier mutations.
   virtual void delete_replica(PairId id) = 0;
   // The same, for a volume that is deleted for good. A full file system gets the space back before
   // the deletion is durable, so a crash may leave the replica with bad blocks.
@@ -411,7 +411,7 @@ class Store {
   // The sequence number of the last write that touched the chunk, or 0 if it holds no data.
   [[nodiscard]] virtual Sequence get_chunk_version(ImageId id, std::uint64_t index) const = 0;
   // No write after this sequence number has changed the head's block, which holds data. It is at
-  // most the chunk's version, and equals that after a restart.
+  // least oldest_listable_sequence. After a restart, it is also at least the chunk's version.
   [[nodiscard]] virtual Sequence get_block_version(PairId id, std::uint64_t offset) const = 0;
   // Grows with what two images of one replica do not share, and is 0 if they share everything. Its
   // time does not depend on the replica's size.
