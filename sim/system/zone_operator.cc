@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 }  // namespace
 
 ZoneOperator::ZoneOperator(Workload& workload, DiskDamager& damager)
-    : workload_(workload), world_(workload.world), zone_(workload.zone), damager_(damager) {}
+    : world_(workload.world), zone_(workload.zone), damager_(damager) {}
 
 void ZoneOperator::take_out_of_service(const Host& server, pb::SetServerMode::Mode mode,
                                        std::function<void(Callback undo)> on_done) {

@@ -39,7 +39,6 @@ class ZoneOperator {
   void remove_awaited_victim();
   void add_capacity();
 
-  Workload& workload_;
   World& world_;
   Zone& zone_;
   DiskDamager& damager_;
