@@ -387,4 +387,4 @@ was paused before its acknowledgement, and the controller published the cutovers
 shards. The check took the API's answers of that second for proof of membership. Using an answer that names the stopped server as primary only from
 a lease term after the stop cleared that record. It was not enough. In seed 9201, a primary with a hung disk kept renewing its lease, and 143 updates were acknowledged in the
 0.83 s before its replacement was published. The lease term now counts from the end of the update. Both causes are inferred from the timing and the code,
-because a commit is not logged.
+because a commit is not logged. The check has since been [made strict again](p3-check-was-blind-for-a-second.md).

@@ -57,3 +57,11 @@ space that 131 degraded volumes would need.
 RapidCheck, the fuzzers and the simulator are seeded, so they cannot fail by chance, but any change
 shifts the sequence. Of the 87 controller tests under 40 seeds, one failed, under 14 of them: with one
 etcd request in ten late, a delete may fail. It now repeats those deletes, and passes 60 of 60 seeds.
+
+## Bounds that had been eased
+
+| Check | Finding | Now |
+|---|---|---|
+| P5 in the short independent run allowed 2 s | The p99 was 67 ms at a load average of about 60, without any priority | 200 ms. The healthy zone, the API and the probe get a higher priority, as in the scenarios |
+| `check-stop` no longer had to fail within 15 s without placement | It fails after 27 s of its timeout of 30 s, which is what the manual promises. It cannot tell an outage from a new leader that collects inventories | The same 15 s, with `--timeout 4s` |
+| A call to a hung zone exceeded 3 s once | The timed part included the test's first parsing of `openapi.yaml`, 0.2 s of processor time. Beside 12 busy loops on one core, that took 4.1 s and the call 0.46 s | The document is parsed first, and the bound is 1.2 s |

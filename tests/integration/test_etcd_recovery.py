@@ -63,6 +63,8 @@ def test_restore_recovers_changes_made_after_the_backup(cluster: Cluster, tmp_pa
     write_range(connect_nbd(uris["moved"]), generate_data(DATA_SIZE, 2))
     cluster.wait_for_health("moved", excluded_server=old_primary)
     expected_ids = {name: cluster.get_volume(name)["id"] for name in uris}
+    new_volume = cluster.get_volume("new")
+    has_restarted_member = old_primary in (new_volume["primary"], new_volume["mirror"])
 
     lose_etcd(cluster)
     cluster.cli.run(*list_backup_arguments(cluster, "restore", backup_path))
@@ -72,8 +74,9 @@ def test_restore_recovers_changes_made_after_the_backup(cluster: Cluster, tmp_pa
     volumes = cluster.cli.run("volume", "list")["volumes"]
     assert {volume["name"]: volume["id"] for volume in volumes} == expected_ids
     assert cluster.get_recovery_status()["budget"] == budget
-    accept_rebuild(cluster)  # The restarted server may be a member of the new volume.
     for name, seed in (("moved", 2), ("new", 1)):
+        if name == "new" and has_restarted_member:  # Any other volume needs no operator.
+            accept_rebuild(cluster)
         handle = connect_nbd(uris[name])
         assert read_range(handle, DATA_SIZE) == generate_data(DATA_SIZE, seed)
         write_range(handle, generate_data(4096))

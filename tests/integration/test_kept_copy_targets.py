@@ -5,6 +5,7 @@ import mmap
 
 from harness import KIB, MIB, connect_nbd, generate_data, poll_command, read_range, wait_until
 from harness import write_range
+from harness.known_issue import repeat_for
 from harness.metrics import read_metrics
 from harness.placement import disable_optional_copies
 from test_agent_upgrade import start_write
@@ -127,6 +128,8 @@ def test_kept_copy_without_space_beside_it_is_forecast_and_explained(start_clust
         return (cluster.cli.run("volume", "explain", "a/db")["recovery"] or {}).get("reason")
 
     wait_until(lambda: get_wait_reason() == "kept_copy", "the wait is explained", 60)
+    for _ in repeat_for(5):
+        assert get_wait_reason() != "retry_delay"
     cluster.cli.run("volume", "discard-copy", "a/db", "--from", min(list_kept_copies(cluster)),
                     "--accept-data-loss")
     assert poll_command(handle, cookie, 30)
