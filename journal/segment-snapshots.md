@@ -20,7 +20,7 @@ Only the chosen ones were built.
 
 It now loses etcd during creates and reverts too. Its check is that a snapshot with a write has every write that was acknowledged before
 that one began. `accept_any_cuts` fails it in 3 of 304 seeds. `cut_only_at_markers` passed 1,000 mixed seeds, because a marker is normally
-ahead of later writes anyway; with resets and agent cuts it fails 2 of 836.
+ahead of later writes anyway; with resets and agent cuts it fails 2 of 836. That is too rare for a control, as a later change moved the first failure to seed 3,695, so a unit test of the client now catches it.
 
 - **3 of 1,000 seeds kept a former member for ever.** It held the cut of a failed attempt, and after a loss of etcd nobody could say
   that the attempt had failed. A tombstone for the id would be wrong, since the labeled copies may only be late. Deleting just that

@@ -36,8 +36,6 @@ add_bug_test(clone_partial_origin lost_write --scale small)
 add_bug_test(complete_first_segment early_acknowledgement --scale segments)
 add_bug_test(confirm_leadership_by_read two_primaries --faults stale_etcd_reads)
 add_bug_test(copy_ignores_writes lost_write)
-add_bug_test(cut_only_at_markers inconsistent_snapshot
-             --scale segments --faults agent_cut,kill,reset,network_delay)
 add_bug_test(delete_on_removal,serve_without_witness deleted_last_copy --faults unwitnessed_old_disk)
 add_bug_test(delete_on_removal,accept_unconfirmed_config deleted_last_copy ${outdated_rebuild})
 add_bug_test(fence_by_lease_expiry fenced_io)

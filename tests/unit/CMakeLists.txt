@@ -9,6 +9,8 @@ endfunction()
 
 add_unit_bug_test(accept_unconfirmed_config controller
                   RebuildTest.OutdatedConfigServesNobodyWhileUnknownServersAreLate)
+add_unit_bug_test(cut_only_at_markers client
+                  BlockClientTest.WriteNamesTheSnapshotUntilItsMarkerIsAnswered)
 add_unit_bug_test(delete_on_removal server FormerMemberTest.IsKeptUntilBothMembersHaveAnswered)
 add_unit_bug_test(ignore_client_evidence server
                   FormerMemberTest.ClientsLaterWriteMakesAnOldDiskSuspectForGood)
