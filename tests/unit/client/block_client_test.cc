@@ -659,23 +659,14 @@ TEST_F(BlockClientTest, WaitOfSegmentsForTheLimitIsReportedAndIsNoStall) {
 // After a reconnection, such a write can reach the primary before the marker.
 TEST_F(BlockClientTest, WriteNamesTheSnapshotUntilItsMarkerIsAnswered) {
   pb::VolumeConfig& config = first_.config;
-  config.mutable_layout()->set_segment_size_bytes(kVolumeSize);
-  config.mutable_layout()->set_volume_size_bytes(kVolumeSize);
-  bool has_learned_snapshot = false;
-  volume_ = client_.open_volume(
-      {"a", {"controller:1"}, config}, {.on_config_changed = [&](const pb::VolumeConfig& next) {
-        if (next.operations().empty() || std::exchange(has_learned_snapshot, true)) return;
-        start_write(kBlockSize);
-      }});
-  start_write(0);
-  ASSERT_TRUE(wait_for_writes(1s));
+  config = add_layout(config, kMaxSegmentCount, 1);
+  volume_ = client_.open_volume({"a", {"controller:1"}, config, {config}});
   config.set_version(config.version() + 1);
   auto& snapshot = *config.add_operations()->mutable_snapshot();
   snapshot.set_snapshot_id(5);
   snapshot.set_is_cut_by_client(true);
-  located_ = config;
-  volume_->refresh_config([](const Status&) {});
-  ASSERT_TRUE(world_.run_until([&] { return has_learned_snapshot && pending_count_ == 0; }));
+  start_write(kBlockSize);
+  ASSERT_TRUE(wait_for_writes(1s));
 
   const auto write = std::ranges::find_if(first_.received, [](const Body& message) {
     return message.io().kind() == pb::IoRequest::WRITE && message.io().offset() == kBlockSize;
