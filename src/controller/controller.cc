@@ -12,7 +12,7 @@ Controller::Controller(Runtime& runtime, Network& network, Etcd& etcd, Controlle
       admin_server_(runtime,
                     {.is_leader = [this] { return is_serving() || election_->is_etcd_full(); },
                      .on_call = std::bind_front(&Controller::handle_call, this)}),
-      node_listener_(runtime) {}
+      node_listener_(runtime, [this](NodeId id) { election_->record_node_contact(id); }) {}
 
 Status Controller::start() {
   BULKHEAD_ASSIGN_OR_RETURN(
@@ -21,8 +21,10 @@ Status Controller::start() {
   follower_ = std::make_unique<VolumeFollower>(runtime_, etcd_);
   election_ = std::make_unique<LeaderElection>(
       runtime_, etcd_, kControllerElectionPrefix, options_.name,
-      LeaderElection::Handlers{.on_elected = [this] { start_term(); },
-                               .on_deposed = [this] { end_term(); }});
+      LeaderElection::Handlers{
+          .on_elected = [this] { start_term(); },
+          .on_deposed = [this] { end_term(); },
+          .get_receive_delay = [this] { return network_.get_receive_delay(); }});
   feature_level_monitor_.emplace(runtime_, etcd_, kControllerSupportPrefix + options_.name,
                                  [this](FeatureLevel level) {
                                    feature_level_ = level;

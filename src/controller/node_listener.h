@@ -33,8 +33,9 @@ class NodeListener {
     absl::AnyInvocable<void(NodeId)> on_closed;
   };
 
-  // It starts by refusing sessions.
-  explicit NodeListener(Runtime& runtime) : runtime_(runtime) {}
+  // It starts by refusing sessions. `on_contact` runs for each message of a node, refused or not.
+  NodeListener(Runtime& runtime, absl::AnyInvocable<void(NodeId)> on_contact)
+      : runtime_(runtime), on_contact_(std::move(on_contact)) {}
 
   void set_tunnel_handlers(TunnelHandlers handlers) { tunnel_handlers_ = std::move(handlers); }
   // Drops the message if the node has no session.
@@ -72,6 +73,7 @@ class NodeListener {
   void end_session(Client& client);
 
   Runtime& runtime_;
+  absl::AnyInvocable<void(NodeId)> on_contact_;
   bool is_refusing_ = true;
   std::optional<Handlers> handlers_;
   std::optional<TunnelHandlers> tunnel_handlers_;

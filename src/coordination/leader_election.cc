@@ -1,6 +1,7 @@
 #include "coordination/leader_election.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -24,6 +25,14 @@ constexpr Duration kConfirmationRetryDelay = std::chrono::milliseconds(50);
 constexpr std::string_view kStandInPrefix = "stand-in:";
 constexpr Duration kStandInDelay =
     LeaderElection::kTakeoverDelay + 3 * LeaderElection::kPollInterval;
+
+// A node that finds the leader at its next attempt asks a standby only once.
+constexpr Duration kMinSearchDuration = std::chrono::seconds(2);
+
+Etcd::Entry find_entry(const Etcd::RangeReply& reply, const std::string& key) {
+  const auto entry = std::ranges::find(reply.entries, key, &Etcd::Entry::key);
+  return entry != reply.entries.end() ? *entry : Etcd::Entry();
+}
 
 // The same code also means that a member lags in applying its log.
 bool is_out_of_space(const Status& status) {
@@ -49,6 +58,7 @@ LeaderElection::LeaderElection(Runtime& runtime, Etcd& etcd, std::string key_pre
       etcd_(etcd),
       key_prefix_(std::move(key_prefix)),
       leader_key_(key_prefix_ + "leader"),
+      contact_count_key_(leader_key_ + "/contacts"),
       name_(handlers.may_stand_in ? std::string(kStandInPrefix) + name : std::move(name)),
       handlers_(std::move(handlers)),
       term_id_(draw_term_id(runtime, name_)),
@@ -80,8 +90,8 @@ void LeaderElection::schedule_poll() {
 }
 
 void LeaderElection::poll_leader() {
-  etcd_.read_range({.start_key = leader_key_}, kRequestTimeout,
-                   scope_.wrap([this](const Result<Etcd::RangeReply>& reply) {
+  etcd_.read_range({.start_key = leader_key_, .end_key = contact_count_key_ + '\0'},
+                   kRequestTimeout, scope_.wrap([this](const Result<Etcd::RangeReply>& reply) {
                      if (reply.ok()) return handle_poll(*reply);
                      // The leader could not renew either.
                      unchanged_duration_ = Duration::zero();
@@ -90,7 +100,7 @@ void LeaderElection::poll_leader() {
 }
 
 void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
-  const Etcd::Entry leader = reply.entries.empty() ? Etcd::Entry() : reply.entries.front();
+  const Etcd::Entry leader = find_entry(reply, leader_key_);
   // A campaign that timed out has committed.
   if (leader.value == term_id_) return start_term(leader.mod_revision);
 
@@ -105,7 +115,9 @@ void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
     unchanged_duration_ = Duration::zero();
     is_etcd_full_ = false;
   }
-  if (should_campaign(leader)) return campaign(leader);
+  if (should_campaign(leader) ||
+      is_leader_unreachable(leader, find_entry(reply, contact_count_key_)))
+    return campaign(leader);
   schedule_poll();
 }
 
@@ -119,6 +131,23 @@ bool LeaderElection::should_campaign(const Etcd::Entry& leader) {
                          is_stand_in_leading || unchanged_duration_ >= kTakeoverDelay ||
                          get_supported_level(leader.value) < feature_level_;
   return is_vacant && feature_level_ <= kNewestFeatureLevel;
+}
+
+// The nodes that the old leader keeps are then the minority, so the leadership does not return. In
+// a zone whose nodes are all down, none asks the standby.
+bool LeaderElection::is_leader_unreachable(const Etcd::Entry& leader,
+                                           const Etcd::Entry& contact_count) {
+  const std::size_t searching_count = contacts_.count_nodes(polled_at_, kMinSearchDuration);
+  std::uint32_t leader_count = 0;
+  // A count of another revision is not from the leader's last renewal.
+  if (contact_count.mod_revision != leader.mod_revision ||
+      !absl::SimpleAtoi(contact_count.value, &leader_count) ||
+      searching_count <= std::size_t{2} * leader_count || feature_level_ > kNewestFeatureLevel) {
+    return false;
+  }
+  spdlog::warn("replacing the leader {}: {} nodes reach it, and {} keep asking {}", leader.value,
+               leader_count, searching_count, name_);
+  return true;
 }
 
 void LeaderElection::campaign(const Etcd::Entry& leader) {
@@ -140,6 +169,7 @@ void LeaderElection::start_term(std::int64_t revision) {
   spdlog::info("{} is the leader from etcd revision {}", name_, revision);
   fence_ = Etcd::Condition{get_fence_key(term_id_), revision};
   confirmed_at_ = runtime_.get_time();
+  counting_since_ = confirmed_at_;
   timer_.start(kRenewalInterval, [this] { renew_term(); });
   handlers_.on_elected();
 }
@@ -148,8 +178,14 @@ void LeaderElection::start_term(std::int64_t revision) {
 // etcd's log, and makes that campaign's condition fail.
 void LeaderElection::renew_term() {
   timer_.start(kRenewalInterval, [this] { renew_term(); });
-  etcd_.commit({.conditions = {*fence_}, .operations = {{leader_key_, term_id_}}},
-               kLeaderRequestTimeout,
+  Etcd::Transaction renewal{.conditions = {*fence_}, .operations = {{leader_key_, term_id_}}};
+  const Time now = runtime_.get_time();
+  // A backlog hides contacts, and the standby would have the same load.
+  if (handlers_.get_receive_delay && handlers_.get_receive_delay() >= kRenewalInterval)
+    counting_since_ = now;
+  if (now - counting_since_ >= NodeContacts::kContactTimeout)
+    renewal.operations.push_back({contact_count_key_, std::to_string(contacts_.count_nodes(now))});
+  etcd_.commit(std::move(renewal), kLeaderRequestTimeout,
                scope_.wrap([this](const Result<Etcd::TransactionReply>& reply) {
                  is_etcd_full_ = is_out_of_space(reply.status());
                  if (!reply.ok()) return;

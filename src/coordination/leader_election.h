@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/callback_scope.h"
+#include "coordination/node_contacts.h"
 #include "io/etcd.h"
 #include "io/runtime.h"
 #include "protocol/feature_level.h"
@@ -17,6 +18,9 @@ namespace bulkhead {
 // replaces it by compare-and-swap, and in the same transaction replaces the old leader's fence key
 // with its own. Clocks decide only when that happens: a deposed leader may still believe that it
 // leads, so safety comes from get_fence() and confirm_leadership().
+//
+// Each renewal also publishes how many nodes reach the leader. A standby replaces a leader that
+// renews if more than twice as many nodes keep asking the standby instead.
 class LeaderElection {
  public:
   static constexpr Duration kRenewalInterval = std::chrono::milliseconds(500);
@@ -30,6 +34,8 @@ class LeaderElection {
     // Set for a stand-in, which campaigns only while this holds and after the other candidates have
     // had their turn. Any candidate replaces a stand-in at once.
     absl::AnyInvocable<bool()> may_stand_in;
+    // See Network::get_receive_delay(). May be empty.
+    absl::AnyInvocable<Duration()> get_receive_delay;
   };
   using Confirmation = absl::AnyInvocable<void(bool is_confirmed)>;
 
@@ -56,6 +62,9 @@ class LeaderElection {
   // does not. Such a leader refuses to serve, and would otherwise keep its term.
   void set_feature_level(FeatureLevel level) { feature_level_ = level; }
 
+  // Call for each message of a node, as leader or as standby.
+  void record_node_contact(NodeId id) { contacts_.record_contact(id, runtime_.get_time()); }
+
   // Ends the term, if there is one, and campaigns again.
   void step_down();
   // Ends the term and stops campaigning. `on_done` runs once the standby is free to take over, or
@@ -66,6 +75,8 @@ class LeaderElection {
   void poll_leader();
   void handle_poll(const Etcd::RangeReply& reply);
   [[nodiscard]] bool should_campaign(const Etcd::Entry& leader);
+  [[nodiscard]] bool is_leader_unreachable(const Etcd::Entry& leader,
+                                           const Etcd::Entry& contact_count);
   void campaign(const Etcd::Entry& leader);
   void start_term(std::int64_t revision);
   void end_term();
@@ -81,6 +92,7 @@ class LeaderElection {
   Etcd& etcd_;
   const std::string key_prefix_;
   const std::string leader_key_;
+  const std::string contact_count_key_;
   const std::string name_;
   Handlers handlers_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
@@ -93,8 +105,10 @@ class LeaderElection {
   std::int64_t observed_revision_ = 0;
   Duration unchanged_duration_{};
   Time polled_at_;
+  NodeContacts contacts_;
 
   std::optional<Etcd::Condition> fence_;
+  Time counting_since_;  // Since when the nodes could have reached this leader.
   Time confirmed_at_;
   std::vector<Confirmation> waiting_confirmations_;
   std::vector<Confirmation> running_confirmations_;

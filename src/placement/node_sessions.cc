@@ -58,11 +58,13 @@ void NodeSessions::handle_frame(SessionId id, const Frame& frame) {
     return close_session(id);
   }
   if (!session.node) {
+    session.node_id = NodeId(report.description().member().node_id());
     session.node = scheduler_.add_node(report.description());
     // The node has reconnected, so its state stays.
     sessions_.erase(std::exchange(session_ids_[*session.node], id));
   }
 
+  election_.record_node_contact(session.node_id);
   session.active_at = runtime_.get_time();
   if (!session.unconfirmed_receipt) unconfirmed_session_ids_.push_back(id);
   session.unconfirmed_receipt = {report.number(), session.active_at};

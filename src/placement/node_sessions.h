@@ -37,6 +37,7 @@ class NodeSessions {
   struct Session {
     std::unique_ptr<Connection> connection;
     Time active_at;
+    NodeId node_id;
     std::optional<NodeIndex> node;
     // A report is the node's whole state, so of a backlog only the last one is applied.
     std::optional<pb::NodeReport> pending_report;

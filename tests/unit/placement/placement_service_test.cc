@@ -193,6 +193,19 @@ class PlacementServiceTest : public testing::Test {
   Caller api_{world_, {Role::kApi, "", "api"}};
 };
 
+TEST_F(PlacementServiceTest, StandbyReplacesALeaderThatNoServerReaches) {
+  start_zone();
+  for (NodeId id = NodeId(1); id <= kNodeCount; ++id)
+    world_.get_fabric().block_link(fmt::format("server-{}", id), "placement-0");
+  nodes_[0].add_waiting_writer(PairId(1), kGiB);
+  world_.run_for(seconds(12));
+  for (int second = 0; second < 30; ++second) {
+    ASSERT_TRUE(instances_[1]->service.is_leader());
+    ASSERT_GT(nodes_[0].get_rate(), 0);
+    world_.run_for(seconds(1));
+  }
+}
+
 TEST_F(PlacementServiceTest, RepeatedPlacementReturnsTheSameNodes) {
   start_zone();
   const pb::Placed placed = place_volume(controller_, PairId(1), 10 * kGiB).value().placed();

@@ -1,0 +1,29 @@
+# A leader that no server reached kept its leadership
+
+**Found by** a tester of the operator's procedures, who followed "A control host is lost". The restart of the surviving
+controller handed the leadership to the new one, whose address no server knew. All six running servers were listed as
+down, and nothing failed over after a crash. A partition between the leader and the servers did the same, and so did
+placement.
+
+**Cause.** The election depended on etcd alone.
+
+**Fix.** Each renewal publishes how many nodes have sent the leader a message in the last 4 s. Nodes without a leader ask
+all addresses in turn, so a standby sees them. It campaigns once those that have asked it for 2 s are more than twice the
+leader's count. This is an ordinary takeover, with its fence and its wait for leases. The manual now starts the new host's
+controller and placement only after the servers and the API know their addresses.
+
+| Option | Why not |
+|---|---|
+| A leader without servers steps down | The leadership would alternate for as long as a zone's servers are down, and each takeover interrupts the operator's calls |
+| Only a leader with no server at all is replaced | One server in the leader's rack would keep the zone without failover |
+| Any higher count wins | While a leader loads or rebuilds, both processes see all nodes, and noise would replace it |
+| The count is in the leader's key | Earlier releases derive the fence key from that value, and would not delete it |
+| "Not the leader" carries an address | It does not help in a partition |
+
+**Cost.** A second key in each renewal. A leader that a third of the servers reach keeps its term. So does one of an earlier
+release, which publishes no count, and a placement leader whose only alternative is the controller's stand-in. Until the
+takeover, the isolated leader records events that its servers are down. It has no mirror that is up, so it commits no failover.
+
+**Tests.** `LeadershipTest.StandbyReplacesALeaderThatNoServerReaches`, `StandbyReplacesALeaderThatFewServersReach`, and
+`PlacementServiceTest.StandbyReplacesALeaderThatNoServerReaches`. Two more in `LeadershipTest` show that the leader stays
+when half or all of the servers are silent.
