@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval + 100ms;
 // A busy loop ticks late but still reads heartbeats. The rest of a longer tick is a pause.
 constexpr Duration kMaxCountedTick = 200ms;
-// After a pause this long, nodes may have given up on their connections.
+// After a pause or a backlog this long, nodes may have given up on their connections.
 constexpr Duration kLongPause = 1s;
 constexpr Duration kReconnectionGrace = 2s;
 constexpr Duration kMaxGrace = 20s;
@@ -21,24 +21,30 @@ constexpr std::size_t kMaxJudgedReplicaCount = 8000;
 
 }  // namespace
 
-FailureDetector::FailureDetector(Time now)
-    : ticked_at_(now), grace_starts_at_(now), grace_ends_at_(now + kReconnectionGrace) {}
+FailureDetector::GracePeriod::GracePeriod(Time now)
+    : starts_at(now), ends_at(now + kReconnectionGrace) {}
 
-void FailureDetector::advance(Time delivered_until, bool is_etcd_responsive) {
-  const Time now = std::max(ticked_at_, delivered_until);
-  const Duration elapsed = now - std::exchange(ticked_at_, now);
+void FailureDetector::GracePeriod::prolong(Time delivered_until) {
+  if (delivered_until >= ends_at) return;
+  ends_at = std::clamp(delivered_until + kLeaseTerm, ends_at, starts_at + kMaxGrace);
+}
+
+FailureDetector::FailureDetector(Time now)
+    : delivered_until_(now), grace_(now), backlog_grace_(now) {}
+
+void FailureDetector::advance(Time now, Duration receive_delay, bool is_etcd_responsive) {
+  const Duration elapsed = std::max(now - receive_delay - delivered_until_, Duration::zero());
+  delivered_until_ += elapsed;
+  receive_delay_ = receive_delay;
   judged_replica_count_ = 0;
   running_time_ += std::min(elapsed, kMaxCountedTick);
-  if (elapsed >= kLongPause || !is_etcd_responsive) {
-    grace_starts_at_ = now;
-    grace_ends_at_ = now + kReconnectionGrace;
-  }
+  if (elapsed >= kLongPause || !is_etcd_responsive) grace_ = GracePeriod(now);
+  if (receive_delay >= kLongPause) backlog_grace_ = GracePeriod(now);
 }
 
 void FailureDetector::record_registration() {
-  if (ticked_at_ >= grace_ends_at_) return;
-  grace_ends_at_ =
-      std::clamp(ticked_at_ + kLeaseTerm, grace_ends_at_, grace_starts_at_ + kMaxGrace);
+  grace_.prolong(delivered_until_);
+  backlog_grace_.prolong(delivered_until_);
 }
 
 bool FailureDetector::try_admit_verdict(std::size_t replica_count) {
@@ -48,8 +54,14 @@ bool FailureDetector::try_admit_verdict(std::size_t replica_count) {
 }
 
 Liveness FailureDetector::classify_node(Liveness current, Duration last_heartbeat_at,
-                                        bool is_connected) const {
-  if (ticked_at_ < grace_ends_at_) return current;
+                                        SessionState state) const {
+  if (delivered_until_ < grace_.ends_at) return current;
+  // A registration can time out behind the backlog, and a verdict would only add to that.
+  if (delivered_until_ < backlog_grace_.ends_at &&
+      (state == SessionState::kRegistering || state == SessionState::kDisconnected)) {
+    return current;
+  }
+  const bool is_connected = state == SessionState::kActive || state == SessionState::kRegistering;
   const Duration silence = running_time_ - last_heartbeat_at;
   // A controller that is itself cut off hears no node, and would commit their failovers on its
   // return.

@@ -11,6 +11,13 @@ enum class Liveness {
   kDown,       // The lease has run out: the node's primaries fail over.
 };
 
+enum class SessionState {
+  kActive,       // The node sends heartbeats.
+  kRegistering,  // It waits for the controller, or has not sent its first heartbeat.
+  kDisconnected,
+  kExited,  // The process is known to have ended.
+};
+
 // Classifies nodes by their silence, without blaming them for the controller's own trouble.
 // Nothing that is safety-critical depends on it.
 class FailureDetector {
@@ -20,9 +27,9 @@ class FailureDetector {
   // Starts in a grace period, in which the nodes find the new leader.
   explicit FailureDetector(Time now);
 
-  // Call every kTickInterval, with the time before which all received frames have been handled.
-  // Without etcd the nodes get no replies and reconnect.
-  void advance(Time delivered_until, bool is_etcd_responsive);
+  // Call every kTickInterval. See Network::get_receive_delay(). Without etcd the nodes get no
+  // replies and reconnect.
+  void advance(Time now, Duration receive_delay, bool is_etcd_responsive);
   // etcd has answered a request that was sent at the running time `sent_at`.
   void record_etcd_reply(Duration sent_at) { reached_etcd_at_ = sent_at; }
   // Prolongs a grace period, within a limit: a large zone takes a while to register.
@@ -34,14 +41,27 @@ class FailureDetector {
   // A clock that stands still while the controller does not run or receive. Silence is measured on
   // it.
   [[nodiscard]] Duration get_running_time() const { return running_time_; }
+  // The running time from which the answer to a frame that is sent now can be delivered.
+  [[nodiscard]] Duration get_sending_time() const { return running_time_ + receive_delay_; }
   // Never improves on `current`: only a heartbeat does.
   [[nodiscard]] Liveness classify_node(Liveness current, Duration last_heartbeat_at,
-                                       bool is_connected) const;
+                                       SessionState state) const;
 
  private:
-  Time ticked_at_;
-  Time grace_starts_at_;
-  Time grace_ends_at_;
+  // A period in which nodes reconnect. It begins on the real clock, and has ended once the frames
+  // from before its end have been handled.
+  struct GracePeriod {
+    explicit GracePeriod(Time now);
+    void prolong(Time delivered_until);
+
+    Time starts_at;
+    Time ends_at;
+  };
+
+  Time delivered_until_;
+  Duration receive_delay_{};
+  GracePeriod grace_;
+  GracePeriod backlog_grace_;  // Only for the nodes that have to register.
   Duration running_time_{};
   Duration reached_etcd_at_{};
   std::size_t judged_replica_count_ = 0;

@@ -86,6 +86,7 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
 
 void NodeChannel::close() {
   connection_ = nullptr;
+  last_lease_.reset();
   flush_timer_.stop();
   unsent_volume_ids_.clear();
   unsent_discarded_ids_.clear();
@@ -243,10 +244,20 @@ void NodeChannel::send_lease(std::uint64_t heartbeat_number, Time received_at) {
   if (!unsent_volume_ids_.empty()) return;
   // The node times the lease from sending the heartbeat, which was earlier.
   lease_expires_at_ = std::max(lease_expires_at_, received_at + add_clock_drift(kLeaseTerm));
-  pb::ControllerToNode message;
-  message.mutable_lease()->set_heartbeat_number(heartbeat_number);
-  message.mutable_lease()->set_activity_interval_ms(
+  last_lease_.emplace().set_heartbeat_number(heartbeat_number);
+  last_lease_->set_activity_interval_ms(
       to_milliseconds(zone_.activity.update_report_interval(zone_.volumes.get_record_count())));
+  send_last_lease();
+}
+
+void NodeChannel::repeat_lease(Time now) {
+  if (last_lease_ && now - lease_sent_at_ >= kLeaseTerm) send_last_lease();
+}
+
+void NodeChannel::send_last_lease() {
+  lease_sent_at_ = runtime_.get_time();
+  pb::ControllerToNode message;
+  *message.mutable_lease() = *last_lease_;
   connection_->send(message);
 }
 

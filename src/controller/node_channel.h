@@ -48,6 +48,9 @@ class NodeChannel {
   // The caller has confirmed its leadership since `received_at`. The stream must be open. No
   // lease is sent while earlier configs wait for the connection.
   void send_lease(std::uint64_t heartbeat_number, Time received_at);
+  // Sends the connection's last lease again if that was long ago. It grants nothing new, and keeps
+  // a node whose heartbeats wait in the leader's backlog from reconnecting.
+  void repeat_lease(Time now);
   void handle_acknowledgement(std::uint64_t update_number);
   void release_lease();
   [[nodiscard]] Time get_lease_expiry() const { return lease_expires_at_; }
@@ -83,6 +86,7 @@ class NodeChannel {
   // Returns the size of what it has added.
   std::size_t add_config(VolumeId id, pb::ConfigUpdate& update);
   void send_update();
+  void send_last_lease();
   void complete_fences();
 
   Runtime& runtime_;
@@ -103,6 +107,8 @@ class NodeChannel {
   Time synchronized_at_ = Time::min();
 
   Time lease_expires_at_ = Time::min();
+  std::optional<pb::Lease> last_lease_;
+  Time lease_sent_at_;
   std::deque<Fence> fences_;  // In order of expiry and of update number.
   std::map<VolumeId, AwaitedVersion> awaited_versions_;
   Timer flush_timer_;

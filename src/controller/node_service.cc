@@ -62,6 +62,21 @@ void NodeService::start() {
                    .on_closed = std::bind_front(&NodeService::handle_closed, this)});
 }
 
+SessionState NodeService::Session::get_state() const {
+  switch (phase) {
+    case Phase::kDisconnected:
+      return SessionState::kDisconnected;
+    case Phase::kRegistering:
+    case Phase::kRegistered:
+      return SessionState::kRegistering;
+    case Phase::kActive:
+      return SessionState::kActive;
+    case Phase::kStopped:
+      return SessionState::kExited;
+  }
+  return SessionState::kDisconnected;
+}
+
 NodeService::Session& NodeService::get_session(NodeId id) {
   Session*& session = sessions_by_id_[id];
   if (session == nullptr) session = &sessions_.emplace_back(runtime_, zone_, id);
@@ -160,7 +175,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
       return;
     }
     session.phase = Phase::kRegistered;
-    session.last_heartbeat_at = detector_.get_running_time();
+    session.last_heartbeat_at = detector_.get_sending_time();
     session.channel.open(connection, registration, std::move(registered));
   });
   // The write also proves that the marks were compared by the current leader.
@@ -311,6 +326,7 @@ void NodeService::handle_closed(NodeId id, bool has_exited) {
   }
   has_exited |= is_bug_injected("release_lease_on_reset");
   if (!has_exited || !session.has_direct_connection) return;
+  session.phase = Phase::kStopped;
   session.last_heartbeat_at -= kLeaseTerm;
   session.channel.release_lease();
 }
@@ -383,9 +399,10 @@ void NodeService::push_to_peers(NodeId id) {
 void NodeService::run_tick() {
   tick_timer_.start(FailureDetector::kTickInterval, [this] { run_tick(); });
   const Time now = runtime_.get_time();
+  const Duration receive_delay = network_.get_receive_delay();
   const Duration stall = now - unconfirmed_since_.value_or(now);
   const bool is_active = election_.is_active_leader() || is_bug_injected("skip_leadership_check");
-  detector_.advance(now - network_.get_receive_delay(), is_active && stall < kEtcdStallThreshold);
+  detector_.advance(now, receive_delay, is_active && stall < kEtcdStallThreshold);
   // The standby may lead by now. The nodes try it, and keep their connections to this process.
   listener_.set_refusing(!is_active || stall >= kRefusalThreshold);
 
@@ -398,12 +415,13 @@ void NodeService::run_tick() {
     if (session.phase == Phase::kRegistering)
       session.last_heartbeat_at = detector_.get_running_time();
     const Liveness liveness = detector_.classify_node(
-        session.node.liveness, session.last_heartbeat_at, session.phase != Phase::kDisconnected);
+        session.node.liveness, session.last_heartbeat_at, session.get_state());
     if (liveness != session.node.liveness &&
         detector_.try_admit_verdict(
             zone_.volumes.get_node_usage(session.node.get_id()).volume_ids.size())) {
       set_liveness(session, liveness);
     }
+    if (receive_delay >= kHeartbeatInterval) session.channel.repeat_lease(now);
     is_lease_urgent |= session.can_get_lease() && session.is_lease_expiring;
   }
   if (zone_.needs_rebuild) return;

@@ -45,8 +45,8 @@ class NodeService {
     kDisconnected,
     kRegistering,  // The new incarnation is being written to etcd.
     kRegistered,
-    kActive,  // A heartbeat has arrived.
-    kStopped,
+    kActive,   // A heartbeat has arrived.
+    kStopped,  // The node has said so, or its process has exited.
   };
   struct LeaseRequest {
     NodeId node_id;
@@ -61,6 +61,7 @@ class NodeService {
     [[nodiscard]] bool can_get_lease() const {
       return lease_request && node.stored_mark.incarnation() >= incarnation;
     }
+    [[nodiscard]] SessionState get_state() const;
 
     NodeState& node;
     NodeChannel channel;

@@ -221,7 +221,10 @@ void ConnectionThread::post_events() {
     const auto self = weak.lock();
     if (!self) return;
     std::ranges::move(events, std::back_inserter(self->posted_events_));
-    if (!self->handling_timer_.is_pending()) self->handle_posted_events();
+    // Through the timer, so that all batches of an iteration share kMaxHandlingTime.
+    if (self->handling_timer_.is_pending()) return;
+    self->handling_timer_.start(Duration::zero(),
+                                [&thread = *self] { thread.handle_posted_events(); });
   });
 }
 

@@ -25,6 +25,9 @@ class FragmentingConnection final : public Connection {
   [[nodiscard]] std::size_t get_unsent_bytes() const override {
     return connection_->get_unsent_bytes();
   }
+  [[nodiscard]] TransferCounts read_transfer_counts() const override {
+    return connection_->read_transfer_counts();
+  }
   [[nodiscard]] const Identity& get_peer() const override { return connection_->get_peer(); }
   [[nodiscard]] bool has_peer_exited() const override { return connection_->has_peer_exited(); }
   [[nodiscard]] std::string get_client_address() const override {

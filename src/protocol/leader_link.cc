@@ -8,6 +8,7 @@ namespace {
 
 // Spreads the handshakes of a zone's links with a standby that has restarted.
 constexpr Duration kMaxSpareDelay = std::chrono::seconds(20);
+constexpr int kSlowPeerTimeoutFactor = 5;
 
 }  // namespace
 
@@ -40,6 +41,7 @@ void LeaderLink::stop() {
 }
 
 void LeaderLink::connect() {
+  is_connection_new_ = connections_[address_index_] == nullptr;
   open_connection(address_index_);
   is_connected_ = true;
   handlers_.on_connecting();
@@ -64,7 +66,7 @@ void LeaderLink::open_connection(std::size_t address_index) {
   connection->set_handlers({.on_frame =
                                 [this, &connection, is_current](Frame frame) {
                                   if (!is_current()) return connection.reset();
-                                  silence_timer_.stop();
+                                  end_silence();
                                   handlers_.on_frame(std::move(frame));
                                 },
                             .on_closed =
@@ -106,10 +108,32 @@ void LeaderLink::send(const google::protobuf::MessageLite& message) {
 
 void LeaderLink::expect_frame() {
   if (!is_connected_ || silence_timer_.is_pending()) return;
-  silence_timer_.start(options_.silence_timeout, [this] {
-    reconnect(make_error(StatusCode::kUnavailable, "no reply within {} ms",
-                         to_milliseconds(options_.silence_timeout)));
-  });
+  expected_at_ = runtime_.get_time();
+  silence_timer_.start(options_.silence_timeout, [this] { handle_silence(); });
+}
+
+void LeaderLink::end_silence() {
+  if (silence_timer_.is_pending() &&
+      runtime_.get_time() - expected_at_ < options_.silence_timeout / 2) {
+    is_connection_new_ = false;
+    slow_address_indexes_.erase(address_index_);
+  }
+  silence_timer_.stop();
+}
+
+// A paused or unreachable process answers no handshake. One that does has a backlog, to which each
+// further attempt would add a handshake and a request that times out again.
+void LeaderLink::handle_silence() {
+  const auto timeout_count = (runtime_.get_time() - expected_at_) / options_.silence_timeout;
+  const bool is_peer_running =
+      is_connection_new_ && connections_[address_index_]->read_transfer_counts().received_bytes > 0;
+  if (is_peer_running && !slow_address_indexes_.insert(address_index_).second &&
+      timeout_count < kSlowPeerTimeoutFactor) {
+    return silence_timer_.start(options_.silence_timeout, [this] { handle_silence(); });
+  }
+  reconnect(make_error(
+      StatusCode::kUnavailable, "no reply within {} ms",
+      to_milliseconds(std::max<std::int64_t>(timeout_count, 1) * options_.silence_timeout)));
 }
 
 }  // namespace bulkhead

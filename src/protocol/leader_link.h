@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ struct LeaderOptions {
   Role role = Role::kController;
   std::string zone;
   // The link moves to the next address if a frame is expected and none arrives for this long.
+  // It waits longer for a peer that completes handshakes and has been too slow before.
   Duration silence_timeout = std::chrono::seconds(2);
   Duration maximum_backoff = std::chrono::milliseconds(500);
 };
@@ -59,6 +61,8 @@ class LeaderLink {
  private:
   void connect();
   void open_connection(std::size_t address_index);
+  void end_silence();
+  void handle_silence();
   void try_next_address(const Status& reason);
 
   Runtime& runtime_;
@@ -70,6 +74,11 @@ class LeaderLink {
   // One for each address. All but the current one are idle.
   std::vector<std::unique_ptr<Connection>> connections_;
   bool is_connected_ = false;
+  // The current connection was opened for this attempt, and no frame has been prompt since.
+  bool is_connection_new_ = false;
+  // Of the peers that answered a handshake and then timed out.
+  std::set<std::size_t> slow_address_indexes_;
+  Time expected_at_;
   Timer spare_timer_;
   Timer retry_timer_;
   Timer silence_timer_;

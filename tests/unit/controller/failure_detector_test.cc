@@ -17,9 +17,9 @@ TEST(FailureDetectorTest, SpreadsTheVerdictsOfMassFailureOverTicks) {
   Time now;
   FailureDetector detector(now);
   EXPECT_EQ(count_admitted_verdicts(detector, 6000, 500), 16);
-  detector.advance(now += FailureDetector::kTickInterval, true);
+  detector.advance(now += FailureDetector::kTickInterval, {}, true);
   EXPECT_EQ(count_admitted_verdicts(detector, 100, 80), 100);
-  detector.advance(now += FailureDetector::kTickInterval, true);
+  detector.advance(now += FailureDetector::kTickInterval, {}, true);
   EXPECT_EQ(count_admitted_verdicts(detector, 2, 1'000'000), 1);
 }
 
