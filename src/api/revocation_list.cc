@@ -3,12 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
+
+#include "protocol/revocation_limits.h"
 
 namespace bulkhead {
 namespace {
 
 // Fits one etcd transaction.
-constexpr int kMaxAddedCount = 64;
+constexpr std::size_t kMaxAddedCount = 64;
 
 }  // namespace
 
@@ -51,6 +54,10 @@ bool RevocationList::has_read_most_zones() const {
   return 2 * read_count > zones_.size();
 }
 
+bool RevocationList::is_zone_full(const std::string& zone) const {
+  return has_read_zone(zone) && zones_.at(zone).free_count == 0;
+}
+
 void RevocationList::add_token_id(const std::string& token_id) {
   if (!token_ids_.insert(token_id).second) return;
   for (auto& [name, zone] : zones_) zone.missing_ids.insert(token_id);
@@ -62,19 +69,22 @@ void RevocationList::sync_zone(ZoneCopy& zone) {
   pb::ControllerRequest request;
   request.set_is_operator(true);
   pb::SyncRevocations& sync = *request.mutable_sync_revocations();
-  // Only a full copy shows which ids are no longer missing.
-  sync.set_known_digest(zone.missing_ids.empty() ? zone.digest : 0);
-  for (const std::string& token_id : zone.missing_ids) {
-    if (sync.added_size() == kMaxAddedCount) break;
+  // A call whose additions are refused returns no copy, so the one after a failure only reads.
+  const std::size_t added_count =
+      zone.has_call_failed ? 0 : std::min(kMaxAddedCount, zone.free_count);
+  for (const std::string& token_id : zone.missing_ids | std::views::take(added_count))
     sync.add_added()->set_token_id(token_id);
-  }
+  // Only a full copy shows which ids are no longer missing.
+  sync.set_known_digest(sync.added().empty() ? zone.digest : 0);
   const std::uint64_t known_digest = sync.known_digest();
   zone.controller.call(std::move(request), kSyncTimeout,
                        [this, &zone, known_digest](const Result<pb::ControllerReply>& reply) {
                          if (reply.ok() && reply->revocation_list().digest() != known_digest) {
                            merge_copy(zone, reply->revocation_list());
                          }
-                         const bool is_behind = zone.digest == 0 || !zone.missing_ids.empty();
+                         zone.has_call_failed = !reply.ok();
+                         const bool is_behind =
+                             zone.digest == 0 || (!zone.missing_ids.empty() && zone.free_count > 0);
                          zone.timer.start(is_behind ? kSyncInterval / 10 : kSyncInterval,
                                           [this, &zone] { sync_zone(zone); });
                        });
@@ -88,6 +98,8 @@ void RevocationList::merge_copy(ZoneCopy& zone, const pb::RevocationList& copy) 
     zone.missing_ids.erase(revocation.token_id());
   }
   zone.digest = copy.digest();
+  zone.free_count =
+      kMaxRevocationCount - std::min<std::size_t>(copy.revocations_size(), kMaxRevocationCount);
   save_file();
   complete_satisfied_waiters();
 }

@@ -38,6 +38,8 @@ class RevocationList {
   [[nodiscard]] bool has_read_zone(const std::string& zone) const;
   [[nodiscard]] bool has_read_any_zone() const;
   [[nodiscard]] bool has_read_most_zones() const;
+  // Whether the zone's copy takes no further id.
+  [[nodiscard]] bool is_zone_full(const std::string& zone) const;
 
  private:
   struct ZoneCopy {
@@ -45,6 +47,8 @@ class RevocationList {
     ControllerClient& controller;
     std::uint64_t digest = 0;  // 0 until the copy is read.
     std::set<std::string> missing_ids;
+    std::size_t free_count = 0;  // How many more ids the last copy had room for.
+    bool has_call_failed = false;
     Timer timer;  // Pending unless a call is in flight.
   };
   struct Waiter {

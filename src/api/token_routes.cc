@@ -3,6 +3,7 @@
 #include "api/json_reader.h"
 #include "api/router.h"
 #include "common/names.h"
+#include "protocol/revocation_limits.h"
 
 namespace bulkhead {
 namespace {
@@ -74,6 +75,18 @@ Status show_own_token(const CallPointer& call) {
   return {};
 }
 
+Status explain_unstored_revocation(const ApiContext& context) {
+  if (!std::ranges::all_of(context.zones, [&](const auto& zone) {
+        return context.revocations->is_zone_full(zone.first);
+      })) {
+    return absl::DeadlineExceededError("no zone has stored the revocation yet");
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "every zone holds its limit of {} revoked tokens, so only this API instance "
+                    "refuses the token: rotate the token key to end it everywhere",
+                    kMaxRevocationCount);
+}
+
 Status revoke_token(const CallPointer& call) {
   BULKHEAD_RETURN_IF_ERROR(check_revocations_are_known(*call));
   const std::string& token_id = call->path_parameters.at("token_id");
@@ -82,7 +95,7 @@ Status revoke_token(const CallPointer& call) {
   call->context.revocations->revoke_token(
       call->subject_id, [call](const std::vector<std::string>& pending_zones) {
         if (pending_zones.size() == call->context.zones.size()) {
-          return call->fail(absl::DeadlineExceededError("no zone has stored the revocation yet"));
+          return call->fail(explain_unstored_revocation(call->context));
         }
         call->respond({{"id", call->subject_id}, {"pending_zones", pending_zones}});
       });

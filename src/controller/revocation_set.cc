@@ -3,6 +3,7 @@
 #include "controller/completion_counter.h"
 #include "controller/etcd_keys.h"
 #include "controller/fingerprint.h"
+#include "protocol/revocation_limits.h"
 
 namespace bulkhead {
 
@@ -21,10 +22,10 @@ void RevocationSet::synchronize(const pb::SyncRevocations& request,
     }
     if (!token_ids_.contains(revocation.token_id())) additions.push_back(&revocation);
   }
-  if (token_ids_.size() + pending_writes_.size() + additions.size() > kMaxCount) {
+  if (token_ids_.size() + pending_writes_.size() + additions.size() > kMaxRevocationCount) {
     return completion(make_error(StatusCode::kResourceExhausted,
                                  "a zone holds at most {} revoked tokens: rotate the token key",
-                                 kMaxCount));
+                                 kMaxRevocationCount));
   }
   CompletionCounter counter(
       [this, digest = request.known_digest(), completion = std::move(completion)]() mutable {

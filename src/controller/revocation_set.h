@@ -14,7 +14,6 @@ namespace bulkhead {
 // kept for good (journal/token-revocation.md).
 class RevocationSet {
  public:
-  static constexpr std::size_t kMaxCount = 50'000;
   static constexpr std::size_t kMaxTokenIdSize = 128;
 
   explicit RevocationSet(RecordWriter& writer) : writer_(writer) {}

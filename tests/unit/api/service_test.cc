@@ -5,6 +5,7 @@
 #include <list>
 
 #include "common/injected_bug.h"
+#include "protocol/revocation_limits.h"
 #include "sim/process.h"
 
 namespace bulkhead {
@@ -36,6 +37,22 @@ class FakeController {
   pb::ControllerRequest last_request;
 
  private:
+  void synchronize_revocations(const pb::SyncRevocations& request, pb::ControllerReply& reply) {
+    std::set<std::string> new_ids;
+    for (const auto& added : request.added()) {
+      if (!revoked_ids.contains(added.token_id())) new_ids.insert(added.token_id());
+    }
+    if (revoked_ids.size() + new_ids.size() > kMaxRevocationCount) {
+      *reply.mutable_error() = to_wire_error(absl::ResourceExhaustedError("too many revocations"));
+      return;
+    }
+    revoked_ids.merge(new_ids);
+    pb::RevocationList& list = *reply.mutable_revocation_list();
+    list.set_digest(1 + revoked_ids.size());
+    if (list.digest() == request.known_digest()) return;
+    for (const std::string& id : revoked_ids) list.add_revocations()->set_token_id(id);
+  }
+
   void handle_frame(Connection& peer, const Frame& frame) {
     pb::ControllerRequest request;
     ASSERT_TRUE(frame.parse_into(request));
@@ -43,12 +60,7 @@ class FakeController {
     pb::ControllerReply reply;
     reply.set_request_id(request.request_id());
     if (request.has_sync_revocations()) {
-      for (const auto& added : request.sync_revocations().added())
-        revoked_ids.insert(added.token_id());
-      reply.mutable_revocation_list()->set_digest(1 + revoked_ids.size());
-      for (const std::string& id : revoked_ids) {
-        reply.mutable_revocation_list()->add_revocations()->set_token_id(id);
-      }
+      synchronize_revocations(request.sync_revocations(), reply);
     } else if (request.has_list_volumes()) {
       const bool is_first = request.list_volumes().page_token().empty();
       reply.mutable_page()->add_volumes()->set_name(is_first ? "first" : "second");
@@ -64,6 +76,11 @@ class FakeController {
   std::unique_ptr<Listener> listener_;
   std::list<std::unique_ptr<Connection>> connections_;
 };
+
+void fill_revocations(FakeController& controller, const std::string& prefix) {
+  while (controller.revoked_ids.size() < kMaxRevocationCount)
+    controller.revoked_ids.insert(prefix + std::to_string(controller.revoked_ids.size()));
+}
 
 class ApiServiceTest : public testing::Test {
  protected:
@@ -315,6 +332,33 @@ TEST_F(ApiServiceTest, RevocationReachesOtherInstancesAndAZoneThatMissedIt) {
   const FakeController& returned = controllers_.try_emplace("c", world_, "c").first->second;
   world_.run_for(3s);
   EXPECT_THAT(returned.revoked_ids, ElementsAre(token_id));
+}
+
+TEST_F(ApiServiceTest, RevocationBeyondTheLimitNamesTheLimit) {
+  const json issued =
+      send_request(make_request("POST", "/v1/tokens", R"({"tenant": "acme"})")).body;
+  for (auto& [zone, controller] : controllers_) fill_revocations(controller, "old");
+  const std::string token_id = issued["claims"]["id"];
+  const Outcome refused = send_request(make_request("DELETE", "/v1/tokens/" + token_id));
+  EXPECT_EQ(refused.response.status, 409);
+  EXPECT_THAT(refused.response.body, HasSubstr("rotate the token key"));
+  EXPECT_EQ(
+      send_request(make_request("GET", "/v1/tokens/self", "", issued["token"])).response.status,
+      401);
+}
+
+TEST_F(ApiServiceTest, NewInstanceServesAZoneThatHasNoRoomForItsRevocations) {
+  instances_.clear();
+  fill_revocations(controllers_.at("a"), "old");
+  controllers_.at("b").revoked_ids = {"new"};
+  controllers_.at("c").revoked_ids = {"new"};
+  world_.get_fabric().set_isolated("a", true);
+  start_instance();
+  world_.run_for(5s);
+  world_.get_fabric().heal();
+  EXPECT_TRUE(world_.run_until(
+      [&] { return instances_.back().service->get_revocations().has_read_zone("a"); }, 5s));
+  EXPECT_EQ(send_request(make_create("a")).response.status, 201);
 }
 
 TEST_F(ApiServiceTest, NewInstanceIssuesNoTokenUntilItHasReadMostZones) {
