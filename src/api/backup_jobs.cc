@@ -67,6 +67,22 @@ Result<const BackupJob*> BackupJobs::start_job(BackupCall call) {
   return add_job(std::move(call));
 }
 
+void BackupJobs::end_job_of_ended_token(
+    const BackupCall& call, absl::FunctionRef<bool(const TokenClaims&)> is_token_ended) {
+  for (auto& [id, job] : jobs_) {
+    if (job.worker == nullptr || !have_same_parameters(job.call, call) ||
+        !is_token_ended(job.call.claims))
+      continue;
+    job.call.idempotency_key.clear();
+    return record_result(
+        job,
+        make_error(
+            StatusCode::kUnauthenticated,
+            "token {} is revoked or has expired, and a call with another token resumes the job",
+            job.call.claims.id));
+  }
+}
+
 const BackupJob* BackupJobs::add_failed_job(BackupCall call, const Status& error) {
   BackupJob& job = insert_job(draw_job_id(), std::move(call));
   record_result(job, error);

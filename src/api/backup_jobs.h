@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <memory>
@@ -69,6 +71,10 @@ class BackupJobs {
   [[nodiscard]] const BackupJob* find_repeated_job(const BackupCall& call) const;
   // Returns the job of an equal call instead, if that is running or has the same idempotency key.
   Result<const BackupJob*> start_job(BackupCall call);
+  // Ends the running job of an equal call if `is_token_ended` holds for its claims, and releases
+  // its idempotency key, so that `call` resumes the work with its own token.
+  void end_job_of_ended_token(const BackupCall& call,
+                              absl::FunctionRef<bool(const TokenClaims&)> is_token_ended);
   // Adds a job that has ended with `error`, without a worker.
   const BackupJob* add_failed_job(BackupCall call, const Status& error);
   // Unless it fails, `on_listed` runs once, by `deadline`.

@@ -139,6 +139,11 @@ Status start_backup_job(const CallPointer& call) {
   if (kAction == pb::BackupRequest::RESTORE) {
     backup_call.zone = backup_call.request.zone();
     BULKHEAD_RETURN_IF_ERROR(call->context.find_zone(backup_call.zone).status());
+    // Unlike the other jobs, a restore needs its token again at its end.
+    jobs.end_job_of_ended_token(backup_call, [&context = call->context](const TokenClaims& claims) {
+      return context.revocations->is_revoked(claims.id) ||
+             context.runtime.get_wall_time() >= claims.expires_at;
+    });
   }
   respond_with_job(*call, jobs.start_job(std::move(backup_call)));
   return {};

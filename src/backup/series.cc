@@ -49,8 +49,9 @@ Result<bool> Series::has_tombstone(const std::string& suffix) const {
   return status;
 }
 
+// It has no header, so that it needs only metadata, which a full store may still take.
 Status Series::write_tombstone(const std::string& suffix) const {
-  return write_object(get_record_key(suffix, Stage::kDeleted), "").status();
+  return store_->put_object(get_store_key(get_record_key(suffix, Stage::kDeleted)), "");
 }
 
 Status Series::write_request(const std::string& request_name, const std::string& suffix) const {

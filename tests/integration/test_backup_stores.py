@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import threading
+from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlsplit
 
@@ -13,7 +14,7 @@ import pytest
 from harness import MIB, generate_data, wait_until
 from harness.api import Api
 from harness.tmpfs import mount_tmpfs
-from test_backups import Source, Store, check_restore
+from test_backups import Source, Store, check_restore, read_volume
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 
@@ -134,8 +135,33 @@ def test_job_of_a_replaced_snapshot_is_not_joined(start_cluster, tmp_path):
     assert start_job().body["id"] != first_id
 
 
+@pytest.mark.parametrize("headers", [{}, {"Idempotency-Key": "nightly"}], ids=["keyless", "keyed"])
+def test_restore_of_a_revoked_token_is_not_joined(start_cluster, tmp_path, headers):
+    store = make_store(tmp_path / "store")
+    cluster = start_cluster(servers_per_zone=2, set=[f"api.backup_stores.main.url={store.url}"])
+    api, source = Api.load(cluster.config_path), Source(cluster, "db", 8 * MIB)
+    source.write(generate_data(8 * MIB))
+    backup = source.back_up("one", store)
+    path = f"/v1/backup-stores/main/backups/{backup['id']}/restore"
+    body = {"zone": "a", "name": "restored", "bytes_per_second": MIB}
+    tenant = api.call("GET", "/v1/tokens/self")["tenant"]
+    old_token = api.call("POST", "/v1/tokens", {"tenant": tenant, "role": "operator"})
+
+    def get_job(job_id):
+        return api.call("GET", f"/v1/backup-jobs/{job_id}")
+
+    old_id = replace(api, token=old_token["token"]).call("POST", path, body, headers)["id"]
+    wait_until(lambda: get_job(old_id)["progress"], "the job has attached its volume")
+    api.call("DELETE", f"/v1/tokens/{old_token['claims']['id']}")
+    job_id = api.call("POST", path, body, headers)["id"]
+    wait_until(lambda: get_job(job_id)["state"] != "running", "the job ends")
+    assert get_job(job_id)["error"] is None
+    assert get_job(old_id)["error"]["code"] == "unauthenticated"
+    assert read_volume(cluster.cli, "a/restored") == source.content
+
+
 class RefusingS3Handler(BaseHTTPRequestHandler):
-    """A bucket in memory that answers 403 for a missing key."""
+    """A bucket in memory that answers 403 for a missing key, and 500 for data while it is full."""
 
     def send_reply(self, status, body=b""):
         self.send_response(status)
@@ -144,9 +170,16 @@ class RefusingS3Handler(BaseHTTPRequestHandler):
         self.wfile.write(body)
 
     def do_PUT(self):
-        self.server.objects[unquote(self.path)] = self.rfile.read(
-            int(self.headers["Content-Length"]))
-        self.send_reply(200)
+        content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if content and self.server.is_full:
+            self.send_reply(500, b"<Error><Code>InternalError</Code></Error>")
+        else:
+            self.server.objects[unquote(self.path)] = content
+            self.send_reply(200)
+
+    def do_DELETE(self):
+        self.server.objects.pop(unquote(self.path), None)
+        self.send_reply(204)
 
     def do_GET(self):
         url = urlsplit(self.path)
@@ -164,14 +197,28 @@ class RefusingS3Handler(BaseHTTPRequestHandler):
             self.send_reply(403, b"<Error><Code>AccessDenied</Code></Error>")
 
 
-def test_s3_store_may_refuse_the_read_of_a_missing_key(source, monkeypatch):
+@pytest.fixture
+def s3_server(monkeypatch):
     with ThreadingHTTPServer(("127.0.0.1", 0), RefusingS3Handler) as server:
-        server.objects = {}
+        server.objects, server.is_full = {}, False
         threading.Thread(target=server.serve_forever, daemon=True).start()
         monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{server.server_port}")
         monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test")
         monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test")
-        store = Store("s3://backups/eu", None)
-        base = source.back_up("base", store)
-        assert source.back_up("next", store)["base_id"] == base["id"]
+        yield server
         server.shutdown()
+
+
+def test_s3_store_may_refuse_the_read_of_a_missing_key(source, s3_server):
+    store = Store("s3://backups/eu", None)
+    base = source.back_up("base", store)
+    assert source.back_up("next", store)["base_id"] == base["id"]
+
+
+def test_backup_is_deleted_from_a_full_s3_store(source, s3_server):
+    store = Store("s3://backups/eu", None)
+    backup = source.back_up("one", store)
+    s3_server.is_full = True
+    source.cli.run("backup", "delete", backup["id"], "--from", store.url)
+    assert not any(s3_server.objects.values())
+    assert source.cli.run("backup", "list", "--from", store.url)["backups"] == []
