@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "protocol/revocation_limits.h"
 
@@ -72,8 +71,10 @@ void RevocationList::sync_zone(ZoneCopy& zone) {
   // A call whose additions are refused returns no copy, so the one after a failure only reads.
   const std::size_t added_count =
       zone.has_call_failed ? 0 : std::min(kMaxAddedCount, zone.free_count);
-  for (const std::string& token_id : zone.missing_ids | std::views::take(added_count))
+  for (const std::string& token_id : zone.missing_ids) {
+    if (sync.added_size() == static_cast<int>(added_count)) break;
     sync.add_added()->set_token_id(token_id);
+  }
   // Only a full copy shows which ids are no longer missing.
   sync.set_known_digest(sync.added().empty() ? zone.digest : 0);
   const std::uint64_t known_digest = sync.known_digest();
