@@ -39,6 +39,14 @@ bool reports_ended_attachment(const pb::ControllerRequest& request, const Status
           (absl::IsAborted(status) || absl::IsFailedPrecondition(status)));
 }
 
+// The members may have stored only the operation of a resize, which a rebuild then completes again.
+std::uint64_t get_planned_size(const pb::VolumeRecord& record) {
+  std::uint64_t size = get_volume_size(record);
+  for (const pb::VolumeOperation& operation : record.operations())
+    size = std::max(size, operation.resize().size_bytes());
+  return size;
+}
+
 // One member's replica is gone, and the other member has restarted since a controller checked it.
 bool may_lack_fence(Workload& workload, const pb::VolumeRecord& record) {
   const PairId pair_id(record.volume_id());
@@ -83,6 +91,10 @@ Tenant::Tenant(Workload& workload, std::string name)
 void Tenant::handle_record(const Zone::RecordHistory& history) {
   const pb::VolumeRecord& record = history.back();
   if (record.volume_id() != volume_id_ || record.is_deleted() || history.size() < 2) return;
+  if (!record.is_unconfirmed() && get_planned_size(record) < resized_sizes_[volume_id_]) {
+    workload_.verdict.report("lost_resize", "volume {} has {} bytes after a resize to {}",
+                             volume_id_, get_volume_size(record), resized_sizes_[volume_id_]);
+  }
   for (const pb::SnapshotPlan::Entry& entry : record.snapshots().entries()) {
     if (!deleted_snapshot_ids_.contains({volume_id_, entry.snapshot_id()})) continue;
     workload_.verdict.report("revived_snapshot", "volume {}: snapshot {} was deleted", volume_id_,
@@ -335,6 +347,7 @@ void Tenant::resize_volume() {
   request.mutable_update_volume()->set_size_bytes(size);
   call_controller(request, [this, size](const Result<pb::ControllerReply>& reply) {
     if (!reply.ok()) return schedule_action();
+    resized_sizes_[volume_id_] = size;
     const pb::VolumeConfig& config = reply->volume().config();
     if (!config.has_layout()) check_member_sizes(volume_id_, size);
     for (std::uint64_t index = 0; std::cmp_less(index, reply->volume().segments_size()); ++index) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -127,6 +128,7 @@ class Tenant {
   std::vector<std::unique_ptr<Guest>> former_guests_;
   std::string pending_action_;
   std::set<std::pair<VolumeId, std::uint64_t>> deleted_snapshot_ids_;
+  std::map<VolumeId, std::uint64_t> resized_sizes_;  // Of the last resize that returned success.
   bool has_rebuild_ended_attachment_ = false;
   bool is_draining_ = false;
   bool has_zone_been_full_ = false;

@@ -123,6 +123,12 @@ TEST_F(HintTest, SurvivorServesNobodyWhileTheHolderOfTheFenceIsLate) {
   EXPECT_FALSE(get_volume("v").is_attached());
 }
 
+TEST_F(HintTest, AttachIsPendingOnALoneServerWhosePeerHasStopped) {
+  cut_off_nodes({3, 4});
+  stop_node(NodeId(2));
+  EXPECT_EQ(get_reason(call(kAttach).status()), pb::Error::OPERATION_PENDING);
+}
+
 TEST_F(HintTest, RebuildEndsAnAttachmentThatALoneServerMayHaveFenced) {
   const pb::VolumeConfig fenced = call_for_volume(kAttach).config();
   cut_off_nodes({3, 4});
