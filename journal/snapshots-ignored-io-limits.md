@@ -14,3 +14,10 @@ would also take the delay for a silent member after 1 s. Charging the volume's o
 The requests before the first reply are not delayed. An agent or server of an earlier release applies no limit.
 
 **Tests.** `BlockClientTest.SnapshotFollowsTheLimitsInItsRepliesWithoutRepeatingARequest` and `test_limit_applies_to_the_reads_of_a_snapshot`.
+
+## The fix stopped reads during an outage of the controller
+
+**Found by** a tester of the fix. Without a controller, a reply counts only if the other member has answered within 5 s. Its repetition waited for the limiter again, for longer
+than that, so every reply was dropped. A request is now charged once, and a repetition does not wait.
+
+**Test.** `BlockClientTest.LimitedSnapshotIsReadThroughAnOutageOfTheController`.

@@ -120,13 +120,19 @@ void SnapshotChannel::send_requests(Route& route) {
         {.on_frame = [this, &route](const Frame& frame) { handle_frame(route, frame); },
          .on_closed = [this, &route](const Status& cause) { handle_failure(route, cause); }});
   }
-  while (!route.unsent_ids.empty() && route.sent_ids.size() < kMaxSentSnapshotRequestCount &&
-         limiter_.admit_request(*this)) {
-    const auto sent = route.sent_ids.insert(route.unsent_ids.extract(route.unsent_ids.begin()));
-    const pb::ClientMessage& message = requests_.at(*sent.position).message;
-    const bool is_read = message.snapshot().kind() == pb::SnapshotRequest::READ;
-    limiter_.charge_request(is_read ? message.snapshot().length() : 0);
-    route.connection->send(message);
+  while (!route.unsent_ids.empty() && route.sent_ids.size() < kMaxSentSnapshotRequestCount) {
+    // A repetition does not wait for the limiter, which could outlast kMissedLeaseTerm.
+    const auto is_charged = [this](std::uint64_t id) { return requests_.at(id).is_charged; };
+    auto next = route.unsent_ids.begin();
+    if (!is_charged(*next) && !limiter_.admit_request(*this))
+      next = std::ranges::find_if(route.unsent_ids, is_charged);
+    if (next == route.unsent_ids.end()) break;
+    Request& request =
+        requests_.at(*route.sent_ids.insert(route.unsent_ids.extract(next)).position);
+    if (const pb::SnapshotRequest& body = request.message.snapshot();
+        !std::exchange(request.is_charged, true))
+      limiter_.charge_request(body.kind() == pb::SnapshotRequest::READ ? body.length() : 0);
+    route.connection->send(request.message);
   }
   if (!route.sent_ids.empty() && !route.reply_timer.is_pending()) start_reply_timer(route);
 }

@@ -45,6 +45,7 @@ class SnapshotChannel final : private RequestLimiter::Waiter {
     pb::ClientMessage message;
     Completion completion;
     std::set<NodeId> damaged_node_ids;
+    bool is_charged = false;  // To the limiter.
   };
 
   // The requests for one member. A request that only the other member can answer waits there, and

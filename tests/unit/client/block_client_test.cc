@@ -632,6 +632,18 @@ TEST_F(BlockClientTest, SnapshotFollowsTheLimitsInItsRepliesWithoutRepeatingAReq
   EXPECT_LT(host_.get_time() - started_at, 1s);
 }
 
+TEST_F(BlockClientTest, LimitedSnapshotIsReadThroughAnOutageOfTheController) {
+  open_snapshot("controller:1");
+  first_.config.mutable_limits()->set_bytes_per_second(kMiB / 8);
+  second_.config = first_.config;
+  ASSERT_TRUE(read({0, kBlockSize}).ok());
+  first_.has_lease = second_.has_lease = false;
+  // Each MiB waits for 8 s, and a member's reply without a lease counts for 5 s.
+  bool is_read = false;
+  volume_->read({0, 3 * kMiB}, [&](const Result<Buffer>& data) { is_read = data.ok(); });
+  EXPECT_TRUE(world_.run_until([&] { return is_read; }, 25s));
+}
+
 TEST_F(BlockClientTest, WaitOfSegmentsForTheLimitIsReportedAndIsNoStall) {
   constexpr std::uint64_t kSegmentCount = 8;
   first_.config = add_layout(first_.config, 4 * kMaxSegmentCount, kSegmentCount);
