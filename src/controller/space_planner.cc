@@ -1,6 +1,7 @@
 #include "controller/space_planner.h"
 
 #include "controller/completion_counter.h"
+#include "placement/timing.h"
 #include "protocol/recovery_reserve.h"
 #include "protocol/segment_layout.h"
 #include "protocol/volume_operation.h"
@@ -135,10 +136,16 @@ void SpacePlanner::request_plan(const pb::VolumeRecord& volume, Duration timeout
 
 void SpacePlanner::request_plan(const pb::VolumeRecord& volume, const Strategy& strategy,
                                 Duration timeout, PlanCallback on_done) {
-  if (!purger_.has_candidates())
+  // Placement counts a purged volume in its spread group until an inventory would have shown it.
+  const bool may_follow_purge =
+      !volume.placement_rules().spread_group().empty() &&
+      runtime_.get_time() < purger_.get_settling_time() + placement::kInventoryTimeout;
+  if (!purger_.has_candidates() && !may_follow_purge)
     return place_plan(list_growth(volume), strategy, timeout, std::move(on_done));
-  try_placement(requests_.insert(
-      requests_.end(), {volume, strategy, runtime_.get_time() + timeout, std::move(on_done)}));
+  const auto request = requests_.insert(
+      requests_.end(), {volume, strategy, runtime_.get_time() + timeout, std::move(on_done)});
+  request->has_purged = may_follow_purge;
+  try_placement(request);
 }
 
 bool SpacePlanner::is_group_busy(const Request& request) const {

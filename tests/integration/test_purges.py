@@ -148,6 +148,16 @@ def test_deleted_volume_yields_its_servers_to_its_spread_group(start_cluster):
     assert list_deleted_names(cluster) == {"other"}
 
 
+def test_spread_group_takes_a_volume_right_after_a_purged_one(start_cluster):
+    """The purged volume may be too new for any inventory."""
+    cluster = start_cluster(servers_per_zone=2)
+    for index in range(3):
+        name = f"db-{index}"
+        cluster.cli.run("volume", "create", name, "--zone", "a", "--spread-group", "db",
+                        "--size", MIB)
+        cluster.cli.run("volume", "delete", name)
+
+
 def test_drain_purges_only_the_deleted_volumes_that_cannot_move(start_cluster):
     cluster = start_cluster(servers_per_zone=3, server_capacity="64MiB")
     names = [f"deleted-{index}" for index in range(5)]
