@@ -219,7 +219,12 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     const LineageId lineage_id = replica.lineage->get_id();
     // After a crash, a later replica would get the id of a lineage whose creation was lost.
     const auto batch = creation_batches_.find(id);
+    // The superblock overtakes the log, which may still lack the creation of a clone.
+    const bool has_clones =
+        std::ranges::any_of(replica.lineage->get_images(),
+                            [](const auto& entry) { return entry.second.clone_count > 0; });
     const bool is_eviction =
+        !has_clones &&
         (batch == creation_batches_.end() || batch->second <= log_.get_durable_batch()) &&
         discarder_.begin_eviction(*replica.lineage);
     discarder_.protect_lineage(is_eviction ? replica.lineage->get_origin().lineage

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <functional>
+
 #include "storage/engine/format.h"
 #include "tests/unit/storage/simulated_store.h"
 
@@ -158,6 +160,35 @@ TEST_F(InPlaceDiscardTest, EvictionOfAReplicaWhoseCreationIsLostDeletesNoLaterOn
   ASSERT_TRUE(store_.restart().ok());
   EXPECT_NE(store_->find_replica(PairId(4)), nullptr);
 }
+
+// The parameter is the number of steps that are durable when the file system fills.
+class ReplacedByCloneTest : public InPlaceDiscardTest, public testing::WithParamInterface<int> {};
+
+TEST_P(ReplacedByCloneTest, PowerLossOnAFullDiskKeepsTheReplicaOrItsClone) {
+  constexpr PairId kCloneId{3};
+  const ImageId snapshot(kLargeId, SnapshotId(1));
+  const std::vector<std::function<void()>> steps{
+      [&] { ASSERT_TRUE(store_->create_snapshot(snapshot, "").ok()); },
+      [&] { ASSERT_TRUE(store_->clone_replica(snapshot, kCloneId, kLargeSize, "").ok()); },
+      [&] { store_->delete_snapshot(snapshot); }, [&] { store_->delete_replica(kLargeId); },
+      [&] { ASSERT_TRUE(store_->create_replica(kLargeId, kLargeSize, "").ok()); }};
+  for (int index = 0; index < std::ssize(steps); ++index) {
+    if (index == GetParam()) {
+      ASSERT_TRUE(store_.flush());
+      disk_->fill();
+    }
+    steps[index]();
+  }
+  store_.run_until_idle();
+  store_.lose_power();
+  ASSERT_TRUE(store_.open().ok());
+  const PairId id = store_->find_replica(kCloneId) != nullptr ? kCloneId : kLargeId;
+  ASSERT_NE(store_->find_replica(id), nullptr);
+  EXPECT_EQ(store_.read(id, 0, kBlocksPerChunk), Tags(kBlocksPerChunk, 1));
+  EXPECT_EQ(count_large_bytes(), kLargeSize);
+}
+
+INSTANTIATE_TEST_SUITE_P(DurableStepCount, ReplacedByCloneTest, testing::Range(0, 5));
 
 TEST_F(DiscardTest, FullDiskKeepsWhatACloneOfAPurgedReplicaReads) {
   const ImageId snapshot(kLargeId, SnapshotId(1));
