@@ -134,7 +134,8 @@ void CopyTarget::continue_chunk_list(PairId id, bool is_first_list) {
   list.set_accepts_compression(true);
   list.set_accepts_marks(true);
   list.set_accepts_empty_runs(true);
-  list.set_accepts_block_queries(store_.get_stored_bytes(id) > 0);
+  list.set_accepts_block_queries(store_.get_stored_bytes(id) > 0 ||
+                                 replicas_.get_set_aside_copies().find_copy(id) != nullptr);
   if (candidate.is_source_of_level1) {
     list.mutable_versions()->Resize(list.indexes_size(), kUnknownVersion);
   }

@@ -47,6 +47,33 @@ bool may_hold_lost_content(ReplicaTable& replicas, const pb::PeerMessage& messag
          replica->contains({request.offset(), kBlockSize});
 }
 
+// Passes the first block in `range` of `store_ids` that has `lost_checksum`, or an empty buffer.
+void find_lost_content(Store& store, std::vector<PairId> store_ids, ByteRange range,
+                       std::uint32_t lost_checksum, absl::AnyInvocable<void(Buffer)> completion) {
+  std::erase_if(store_ids, [&](PairId id) {
+    const StoredReplica* stored = store.find_replica(id);
+    return stored == nullptr || !is_block_range(range, stored->size);
+  });
+  if (store_ids.empty()) return completion({});
+  const PairId id = store_ids.front();
+  store_ids.erase(store_ids.begin());
+  store.read(id, range,
+             [&store, store_ids = std::move(store_ids), range, lost_checksum,
+              completion = std::move(completion)](ReadResult content) mutable {
+               if (is_lost_content(content.data, lost_checksum))
+                 return completion(std::move(content.data));
+               find_lost_content(store, std::move(store_ids), range, lost_checksum,
+                                 std::move(completion));
+             });
+}
+
+std::vector<PairId> list_set_aside_ids(const ReplicaTable& replicas, PairId id) {
+  std::vector<PairId> store_ids;
+  const auto [first, last] = replicas.get_set_aside_copies().get_copies().equal_range(id);
+  for (auto entry = first; entry != last; ++entry) store_ids.push_back(entry->second.store_id);
+  return store_ids;
+}
+
 // Whether `former` is the member whose removal ended the pair in which the block was found bad.
 bool is_removed_member(const Store& store, const Replica& former, const pb::FetchBlock& request) {
   const pb::ReplicaRecord& record = former.get_record();
@@ -139,14 +166,11 @@ void RepairSource::handle_block_query(NodeId sender, const pb::PeerMessage& mess
   const ByteRange range{message.block_query().offset(), kBlockSize};
   pb::PeerMessage reply = make_peer_message(id, message.exchange_id());
   reply.set_block_reply(true);
-  const Replica* replica = replicas_.find_replica(id);
-  if (replica == nullptr || !replica->contains(range)) return inbound_.send(sender, reply);
-  store_.read(id, range,
-              [this, sender, reply,
-               checksum = message.block_query().lost_checksum()](const ReadResult& content) {
-                inbound_.send(sender, reply,
-                              is_lost_content(content.data, checksum) ? content.data : Buffer());
-              });
+  std::vector<PairId> store_ids = list_set_aside_ids(replicas_, id);
+  if (replicas_.find_replica(id) != nullptr) store_ids.insert(store_ids.begin(), id);
+  find_lost_content(
+      store_, std::move(store_ids), range, message.block_query().lost_checksum(),
+      [this, sender, reply](Buffer data) { inbound_.send(sender, reply, std::move(data)); });
 }
 
 // The newest reply goes first, because its requester is the likeliest to be still waiting.

@@ -24,6 +24,15 @@ constexpr Duration kConfigQueryInterval = std::chrono::seconds(2);
 // Awaited repairs take turns with the others, so there must be few of those.
 constexpr std::size_t kMaxAttemptCount = 64;
 
+// A promotion and the first cutover after it share an epoch, so a mark from between the two does
+// not count as inherited. A copy of the earlier history may still hold the block.
+bool may_predate_promotion(const Replica& replica, const BlockOrigin& origin) {
+  const pb::CutoverList& history = replica.get_record().history();
+  return history.history_id() != 0 && origin.cutover_epoch == history.history_id() &&
+         !history.cutovers().empty() &&
+         origin.sequence <= history.cutovers().rbegin()->last_sequence();
+}
+
 }  // namespace
 
 Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
@@ -405,8 +414,8 @@ void Repairer::handle_missing_block(Replica& replica, Repair& repair, const Requ
                                     pb::FetchedBlock::Outcome outcome) {
   const PairId id = replica.get_id();
   const std::uint64_t offset = repair.range.offset;
-  const bool is_inherited =
-      is_from_earlier_pair(replica, mark_bad_block(store_, replicas_, replica, offset));
+  const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, offset);
+  const bool is_inherited = is_from_earlier_pair(replica, origin);
   if (!request.is_for_peer && outcome == pb::FetchedBlock::BAD) {
     repair.is_bad_on_former_member = true;
     if (is_inherited) {
@@ -420,6 +429,7 @@ void Repairer::handle_missing_block(Replica& replica, Repair& repair, const Requ
     const bool is_auditing = replica.get_record().audit() != pb::AUDIT_DONE;
     const bool may_survive = is_inherited || outcome == pb::FetchedBlock::INHERITED ||
                              (is_auditing && !repair.is_bad_on_former_member) ||
+                             may_predate_promotion(replica, origin) ||
                              awaits_former_member(replica, repair);
     if (!may_survive || check_last_copy_timeout(id, repair)) {
       if (repair.reports_loss) {

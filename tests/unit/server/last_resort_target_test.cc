@@ -273,5 +273,62 @@ TEST_F(LastResortTargetTest, StaleMemberOfAnotherHistoryIsSetAsideFirst) {
   EXPECT_EQ(read_set_aside_block(1), 'b');
 }
 
+TEST_F(LastResortTargetTest, CopyThatIsSetAsideSuppliesABlockToTheSource) {
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'z'));
+  world.run_for(10s);
+  strand_write_on_mirror();
+  remirror(0, 2);
+  kill_server(2);
+  start_server(1);
+  world.run_for(10s);
+  corrupt_blocks(0, 'z');
+  remirror(0, 1);
+  ASSERT_EQ(read_set_aside_block(1), 'b');
+  EXPECT_EQ(read_value(open_client(), kSecondBlock), 'z');
+}
+
+TEST_F(LastResortTargetTest, ReadAfterAPromotionWaitsForACopyOfTheEarlierHistory) {
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'z'));
+  world.run_for(10s);
+  strand_write_on_mirror();
+  config.set_history_id(config.epoch() + 1);
+  force_new_attachment({});
+  commit_epoch(0, 1, {0});
+  corrupt_blocks(0, 'z');
+  remirror(0, 2);
+  const PendingRead read = start_read(open_client(), kSecondBlock);
+  world.run_for(5s);
+  ASSERT_FALSE(read->has_value());
+  start_server(1);
+  ASSERT_TRUE(world.run_until([&] { return read->has_value(); }, 60s));
+  ASSERT_TRUE((*read)->ok());
+  EXPECT_EQ((**read)->as_string_view().front(), 'z');
+}
+
+// The parameter is the time in microseconds from setting the copy aside to the power loss.
+class InterruptedSetAsideTest : public LastResortTargetTest,
+                                public testing::WithParamInterface<int> {};
+
+TEST_P(InterruptedSetAsideTest, PowerLossLeavesExactlyOneCopy) {
+  strand_write_on_mirror();
+  remirror(0, 2);
+  kill_server(2);
+  start_server(1);
+  world.run_for(2s);
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  const auto count_copies = [&] { return get_table(1).get_set_aside_copies().get_copies().size(); };
+  ASSERT_TRUE(world.run_until([&] { return count_copies() == 1; }, 10s));
+  world.run_for(std::chrono::microseconds(GetParam()));
+  kill_server(1);
+  start_server(1);
+  world.run_for(10s);
+  if (has_proposal(pb::Proposal::UNSEAL)) commit_epoch(0, 2, {0});
+  remirror(0, 1);
+  EXPECT_EQ(count_copies(), 1);
+  EXPECT_EQ(read_set_aside_block(1), 'b');
+}
+
+INSTANTIATE_TEST_SUITE_P(Delay, InterruptedSetAsideTest, testing::Range(0, 2000, 100));
+
 }  // namespace
 }  // namespace bulkhead
