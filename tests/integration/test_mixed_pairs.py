@@ -31,14 +31,22 @@ def released_cluster(tmp_path):
         cluster.destroy()
 
 
-def test_upgraded_replica_serves_reads_after_its_old_peer_fails(released_cluster):
-    cluster = released_cluster
-    cluster.create_volume("db", MIB)
-    write_range(connect_nbd(cluster.attach_volume("db")), b"data")
+def attach_again(cluster):
+    """Returns a handle of a new attachment, which has read the volume's data and written none."""
     cluster.cli.run("volume", "detach", "db")
     handle = connect_nbd(cluster.attach_volume("db"))
     assert read_range(handle, 4) == b"data"
+    return handle
 
+
+def create_volume_with_reader(cluster):
+    cluster.create_volume("db", MIB)
+    write_range(connect_nbd(cluster.attach_volume("db")), b"data")
+    return attach_again(cluster)
+
+
+def upgrade_one_server(cluster):
+    """Upgrades the control plane first. Returns the name of the other server."""
     cluster.cli = Cli(cluster.config_path)
     upgraded_server, old_server = cluster.list_processes("server")
     for process in cluster.list_processes("controller") + cluster.list_processes("placement"):
@@ -48,8 +56,15 @@ def test_upgraded_replica_serves_reads_after_its_old_peer_fails(released_cluster
     wait_until(lambda: cluster.get_volume("db")["health"] != "healthy", "the stop is seen", 60)
     cluster.start_processes(upgraded_server.name)
     cluster.wait_for_health("db")
+    return old_server.name
+
+
+def test_upgraded_replica_serves_reads_after_its_old_peer_fails(released_cluster):
+    cluster = released_cluster
+    handle = create_volume_with_reader(cluster)
+    old_server = upgrade_one_server(cluster)
     assert read_range(handle, 4) == b"data"
 
-    cluster.kill_processes(old_server.name)
+    cluster.kill_processes(old_server)
     cookie = handle.aio_pread(nbd.Buffer(4), 0)
     assert poll_command(handle, cookie, 8), "no reply within 8 s"

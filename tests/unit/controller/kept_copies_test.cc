@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "controller/removed_members.h"
 #include "controller/snapshot_rules.h"
@@ -28,6 +29,10 @@ class KeptCopiesTest : public ZoneTest {
     for (const std::uint64_t id : ids) get_node(NodeId(id)).process.crash();
     world_.run_for(5s);
   }
+  std::vector<NodeId> list_holder_ids() {
+    const ZoneState& zone = get_leader().controller.get_term()->get_zone();
+    return list_possible_holder_ids(zone, *zone.volumes.find(id_));
+  }
   // Empty if the removal succeeds.
   std::string try_remove_server(const std::string& name) {
     const auto reply =
@@ -48,10 +53,6 @@ TEST_F(KeptCopiesTest, ListsTheNewestCopyFirst) {
 }
 
 TEST_F(KeptCopiesTest, RemovedMemberMayHoldACopyWhileItIsAwayOrReportsOne) {
-  const auto list_holder_ids = [this] {
-    const ZoneState& zone = get_leader().controller.get_term()->get_zone();
-    return list_possible_holder_ids(zone, *zone.volumes.find(id_));
-  };
   get_node(NodeId(1)).propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
   world_.run_for(1s);
   EXPECT_THAT(list_holder_ids(), testing::IsEmpty());
@@ -65,6 +66,21 @@ TEST_F(KeptCopiesTest, RemovedMemberMayHoldACopyWhileItIsAwayOrReportsOne) {
   EXPECT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(2)));
   force_removal(NodeId(2));
   EXPECT_THAT(list_holder_ids(), testing::IsEmpty());
+}
+
+// A known issue: a read of a bad block waits only 10 minutes for a node that is not in this list.
+// The members' configs lack the list, as do the records of an earlier release.
+TEST_F(KeptCopiesTest, RebuildIsExpectedToForgetARemovedMemberThatIsAway) {
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  crash_nodes({2});
+  get_node(NodeId(1)).propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
+  world_.run_for(1s);
+  ASSERT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(2)));
+  lose_etcd(backup);
+  const pb::Volume volume = get_volume("v");
+  ASSERT_EQ(volume.health(), pb::Volume::HEALTHY);
+  ASSERT_EQ(volume.config().mirror().node_id(), 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_holder_ids(), testing::Contains(NodeId(2))), "contains");
 }
 
 TEST_F(KeptCopiesTest, PromotionStartsANewHistoryAndEndsTheAttachment) {

@@ -1,5 +1,6 @@
 // What lets a restarted replica serve, or be copied, while its peer is away.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/server/scripted_zone.h"
@@ -13,7 +14,8 @@ constexpr ByteRange kWitnessedBlock{0, kBlockSize};
 
 class WitnessTest : public testing::Test, public ScriptedZone {
  protected:
-  WitnessTest() : ScriptedZone({.feature_level = FeatureLevel::kLevel3}) {}
+  explicit WitnessTest(FeatureLevel level = FeatureLevel::kLevel3)
+      : ScriptedZone({.feature_level = level}) {}
   void SetUp() override {
     ASSERT_TRUE(write_value(writer_, kWitnessedBlock, 'a'));
     world.run_for(1s);
@@ -25,6 +27,19 @@ class WitnessTest : public testing::Test, public ScriptedZone {
     ASSERT_TRUE(write_value(writer_, kWitnessedBlock, 'b'));
     crash_members_and_writer();
     servers[0].medium->restore(image);
+  }
+  // Only node 1, which is down, knows of the write 'b' of the client that superseded `writer_`.
+  void restart_without_write_of_successor() {
+    const sim::Medium::Image image = servers[0].medium->get_image();
+    world.get_fabric().set_isolated("client-0", true);
+    ASSERT_TRUE(write_value(open_client(), kWitnessedBlock, 'b'));
+    get_client_process(1).pause();
+    kill_server(0);
+    kill_server(1);
+    servers[0].medium->restore(image);
+    world.get_fabric().reset_connections("client-0");
+    world.get_fabric().heal();
+    start_server(0);
   }
   void crash_members_and_writer() {
     get_client_process(0).pause();
@@ -97,20 +112,23 @@ TEST_F(WitnessTest, WriterVerifiesTheMirrorOnceItIsThePrimary) {
 }
 
 TEST_F(WitnessTest, SupersededWriterDoesNotVerifyAnOldDiskThatForgotItsSuccessor) {
-  const sim::Medium::Image image = servers[0].medium->get_image();
-  world.get_fabric().set_isolated("client-0", true);
-  ASSERT_TRUE(write_value(open_client(), kWitnessedBlock, 'b'));
-  get_client_process(1).pause();
-  kill_server(0);
-  kill_server(1);
-  servers[0].medium->restore(image);
-  world.get_fabric().reset_connections("client-0");
-  world.get_fabric().heal();
-  start_server(0);
+  ASSERT_NO_FATAL_FAILURE(restart_without_write_of_successor());
   EXPECT_EQ(read_value(writer_, kWitnessedBlock), std::nullopt);
   EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::UNPROVEN);
   start_server(1);
   EXPECT_EQ(read_in_new_client(), 'b');
+}
+
+class Level2WitnessTest : public WitnessTest {
+ protected:
+  Level2WitnessTest() : WitnessTest(FeatureLevel::kLevel2) {}
+};
+
+// A known issue: a controller of that level records no succession.
+TEST_F(Level2WitnessTest, SupersededWriterIsExpectedToVerifyAnOldDisk) {
+  ASSERT_NO_FATAL_FAILURE(restart_without_write_of_successor());
+  const std::optional<char> value = read_value(writer_, kWitnessedBlock);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, 'a'), "value");
 }
 
 TEST_F(WitnessTest, SuccessorVerifiesIt) {

@@ -1,0 +1,64 @@
+"""Zones in which a server or an agent runs an earlier release."""
+
+import nbd
+import pytest
+
+from harness import connect_nbd, poll_command, read_range
+from harness.known_issue import check_promise, mark_known_issue
+from test_agent_upgrade import start_write
+from test_live_migration import Migration
+from test_mixed_pairs import (  # noqa: F401
+    ReleasedCli, attach_again, create_volume_with_reader, pytestmark, released_cluster,
+    upgrade_one_server,
+)
+
+
+class PreviousCli(ReleasedCli):
+    """Runs release 0.3.0, the first with live migration."""
+
+    @property
+    def executable(self):
+        return super().executable.parents[1] / "9ba5358" / "bulkhead"
+
+
+@mark_known_issue("A primary of 0.2.0 may hold an unanswered write of an earlier client")
+@pytest.mark.parametrize("reader", ["later attachment", "upgraded agent"])
+def test_upgraded_replica_serves_a_new_reader(released_cluster, reader):  # noqa: F811
+    cluster = released_cluster
+    create_volume_with_reader(cluster)
+    old_server = upgrade_one_server(cluster)
+    if reader == "later attachment":
+        handle = attach_again(cluster)
+    else:
+        cluster.restart_processes(cluster.list_processes("api")[0].name, "agent-1")
+        handle = connect_nbd(cluster.attach_volume("db"))
+        assert read_range(handle, 4) == b"data"
+
+    cluster.kill_processes(old_server)
+    cookie = handle.aio_pread(nbd.Buffer(4), 0)
+    check_promise(poll_command(handle, cookie, 6), "no reply within 6 s")
+
+
+@mark_known_issue("An agent of an earlier release does not announce its abandoned writes")
+def test_destination_reads_after_the_abandoned_writes_of_an_old_source(start_cluster):
+    write_count = 600  # More than the agent sends to the primary at once.
+    cluster = start_cluster(agents=2)
+    cluster.stop_processes("agent-1")
+    PreviousCli(cluster.config_path).run("dev", "start", "--dir", cluster.directory, "agent-1")
+    migration = Migration(cluster)
+    destination = migration.attach_destination()
+    cluster.cli.run("volume", "set-limits", "data", "--iops", "2")
+    writer = connect_nbd(migration.source_uri)
+    cookies = [start_write(writer, b"n" * 4096, index * 8192) for index in range(write_count)]
+    assert poll_command(writer, cookies[6], 60)
+    cluster.pause_processes("agent-1")
+    del writer
+    cluster.cli.run("volume", "set-limits", "data", "--iops", "0")
+    offset = (write_count - 1) * 8192
+    buffer = nbd.Buffer(4096)
+    cookie = destination.aio_pread(buffer, offset)
+    is_complete = poll_command(destination, cookie, 30)
+    cluster.resume_processes("agent-1")
+    assert is_complete or poll_command(destination, cookie, 60)
+    final_data = read_range(migration.source, 4096, offset)
+    check_promise(buffer.to_bytearray() == final_data, "the block changed without a new write")
