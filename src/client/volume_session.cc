@@ -10,6 +10,7 @@
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
 #include "protocol/volume_operation.h"
+#include "protocol/wait_cause.h"
 
 namespace bulkhead {
 namespace {
@@ -484,15 +485,29 @@ void VolumeSession::check_progress() {
   advance();
 }
 
+pb::LocateVolume::WaitCause VolumeSession::find_wait_cause() const {
+  if (primary_->is_failing() || primary_->get_state() != State::kOpen)
+    return pb::LocateVolume::UNKNOWN;
+  if (!queue_.has_write())
+    return is_migration_peer() ? pb::LocateVolume::PEER_READ : pb::LocateVolume::UNKNOWN;
+  if (!can_write()) return pb::LocateVolume::UNKNOWN;
+  if (!is_claimed()) return pb::LocateVolume::SEGMENT_CLAIM;
+  // A server of format 2 offers no numbers.
+  return writer_number_ == 0 && count_answered_writes() == 0 ? pb::LocateVolume::WRITER_NUMBER
+                                                             : pb::LocateVolume::UNKNOWN;
+}
+
 void VolumeSession::log_stall() const {
   const std::uint64_t count = stalled_interval_count_;
   if (count < kFirstLoggedInterval || !std::has_single_bit(count)) return;
+  const std::string_view cause = describe_wait_cause(find_wait_cause());
   get_client_logger().warn(
-      "volume {}: a request has waited {} ms{}; primary {}{}",
+      "volume {}: a request has waited {} ms{}; primary {}{}{}{}",
       format_volume_id(attachment_.zone, VolumeId(attachment_.config.volume_id())),
       to_milliseconds(context_.runtime.get_time() - *progress_.get_stalled_since()),
       can_write() ? "" : " in a live migration, without write access", primary_->describe_state(),
-      mirror_ != nullptr ? "; mirror " + mirror_->describe_state() : "");
+      mirror_ != nullptr ? "; mirror " + mirror_->describe_state() : "", cause.empty() ? "" : "; ",
+      cause);
 }
 
 void VolumeSession::locate_if_due() {
@@ -513,6 +528,7 @@ void VolumeSession::locate_if_due() {
   query_->credentials.set_wait_ms(
       to_milliseconds(context_.runtime.get_time() - *progress_.get_stalled_since()));
   query_->credentials.set_has_waiting_writer(queue_.has_write());
+  query_->credentials.set_wait_cause(find_wait_cause());
   query_->credentials.set_is_primary_unreachable(
       primary_->get_link().is_suspect() &&
       context_.runtime.get_time() >= primary_->get_link().get_congestion_deadline());

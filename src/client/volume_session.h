@@ -106,6 +106,7 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   void send_watch(MemberRoute& route, bool requests_takeover);
   bool should_request_takeover();
   void check_progress();
+  [[nodiscard]] pb::LocateVolume::WaitCause find_wait_cause() const;
   void log_stall() const;
   void locate_if_due();
   void locate_members();

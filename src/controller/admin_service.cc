@@ -562,8 +562,11 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   }
   if (role != ClientRole::kNone && request.locate_volume().requires_latest_config())
     return reply_after_confirmation(call, make_volume_reply(request, *record));
-  if (role == ClientRole::kMigrationPeer)
+  if (role == ClientRole::kMigrationPeer) {
+    zone_.stalls.apply_peer_report(*record, request.locate_volume(),
+                                   are_members_healthy(zone_, *record));
     return call->send_reply(make_volume_reply(request, *record));
+  }
   if (role == ClientRole::kHolder) {
     if (zone_.stalls.apply_report(*record, request.locate_volume(),
                                   are_members_healthy(zone_, *record))) {

@@ -21,6 +21,7 @@ class StallTable {
     bool has_waiting_writer = false;
     bool is_primary_unreachable = false;
     bool were_members_healthy = false;  // At the time of the report.
+    pb::LocateVolume::WaitCause cause = pb::LocateVolume::UNKNOWN;
   };
 
   explicit StallTable(Runtime& runtime) : runtime_(runtime), expiry_timer_(runtime) {}
@@ -28,6 +29,9 @@ class StallTable {
   // Returns whether it is the first report of a stall.
   bool apply_report(const pb::VolumeRecord& record, const pb::LocateVolume& report,
                     bool are_members_healthy);
+  // From a live migration's peer, whose reads count unless the holder has reported a stall.
+  void apply_peer_report(const pb::VolumeRecord& record, pb::LocateVolume report,
+                         bool are_members_healthy);
   // Returns null unless the volume's client is stalled, as far as can be known.
   [[nodiscard]] const Stall* find_stall(const pb::VolumeRecord& record,
                                         bool are_members_healthy) const;

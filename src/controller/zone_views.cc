@@ -10,6 +10,7 @@
 #include "controller/volume_policy.h"
 #include "controller/volume_rules.h"
 #include "protocol/volume_operation.h"
+#include "protocol/wait_cause.h"
 
 namespace bulkhead {
 namespace {
@@ -120,13 +121,27 @@ void describe_snapshot_usage(const ZoneState& zone, const pb::VolumeRecord& reco
 }
 
 // A volume is healthy only if its client makes progress.
+void append_wait_cause(pb::LocateVolume::WaitCause cause, pb::Volume& volume) {
+  const std::string_view description = describe_wait_cause(cause);
+  if (description.empty()) return;
+  std::string& reason = *volume.mutable_health_reason();
+  reason.append(reason.empty() ? "" : "; ").append(description);
+}
+
 void describe_stall(const ZoneState& zone, const pb::VolumeRecord& record, pb::Volume& volume) {
   const bool is_healthy = volume.health() == pb::Volume::HEALTHY;
   const StallTable::Stall* stall = zone.stalls.find_stall(record, is_healthy);
   if (stall == nullptr) return;
   volume.set_client_wait_seconds(to_seconds(zone.stalls.get_wait(*stall)));
-  if (!is_healthy) return;
+  // A claim concerns the whole volume, so describe_claim_wait() reports it.
+  if (!is_healthy || stall->cause == pb::LocateVolume::SEGMENT_CLAIM) return;
   volume.set_health(pb::Volume::DEGRADED);
+  if (stall->cause == pb::LocateVolume::PEER_READ) {
+    return volume.set_health_reason(
+        fmt::format("host {} waits for a read, and host {} has the write access; {}",
+                    record.attachment().peer().host(), record.attached_host(),
+                    describe_wait_cause(stall->cause)));
+  }
   if (volume.is_waiting_for_snapshot_space())
     return volume.set_health_reason("a write waits for space to keep the data of a snapshot");
   volume.set_health_reason(fmt::format("both servers are up and in sync, but host {} {} primary {}",
@@ -135,6 +150,19 @@ void describe_stall(const ZoneState& zone, const pb::VolumeRecord& record, pb::V
                                        : stall->has_waiting_writer   ? "waits for a write on"
                                                                      : "waits for a read on",
                                        volume.config().primary().server_name()));
+  append_wait_cause(stall->cause, volume);
+}
+
+void describe_claim_wait(const ZoneState& zone, const pb::VolumeRecord& record,
+                         pb::Volume& volume) {
+  for (std::uint64_t index = 0; index < count_segments(record.layout()); ++index) {
+    const pb::VolumeRecord* pair = zone.volumes.find(get_owner_id(record) + index);
+    if (pair == nullptr) continue;
+    const auto* stall = zone.stalls.find_stall(*pair, are_members_healthy(zone, *pair));
+    if (stall == nullptr || stall->cause != pb::LocateVolume::SEGMENT_CLAIM) continue;
+    volume.set_health(std::max(volume.health(), pb::Volume::DEGRADED));
+    return append_wait_cause(stall->cause, volume);
+  }
 }
 
 pb::Volume describe_segment(const ZoneState& zone, const pb::VolumeRecord& volume,
@@ -273,6 +301,7 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
     *entry.mutable_config() =
         caller_role != ClientRole::kNone ? segment.config() : summarize_config(segment.config());
   }
+  if (volume.client_wait_seconds() > 0) describe_claim_wait(zone, record, volume);
   return volume;
 }
 

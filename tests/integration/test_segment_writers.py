@@ -12,15 +12,19 @@ from test_attachment_identity import call_agent, list_attachments
 from test_segments import create_segmented_volume
 
 
+def attach_on_both_agents(cluster, volume):
+    attachment = Api.load(cluster.config_path).send(
+        "POST", f"/v1/volumes/{volume['id']}/attach", {"host": "host"}).body
+    return [
+        call_agent(cluster, name, "POST", "/v1/attachments", attachment)[1]["attachment"]["nbd_uri"]
+        for name in ("agent-1", "agent-2")]
+
+
 def share_attachment(start_cluster):
     """Returns a cluster, and the URIs of one attachment on two agents of the same name."""
     cluster = start_cluster(agents=2, set="agent.name=host")
     volume = create_segmented_volume(cluster, "db", 4 * MIB, 2 * MIB)
-    attachment = Api.load(cluster.config_path).send(
-        "POST", f"/v1/volumes/{volume['id']}/attach", {"host": "host"}).body
-    return cluster, [
-        call_agent(cluster, name, "POST", "/v1/attachments", attachment)[1]["attachment"]["nbd_uri"]
-        for name in ("agent-1", "agent-2")]
+    return cluster, attach_on_both_agents(cluster, volume)
 
 
 @pytest.mark.parametrize("offset", [0, 4 * MIB], ids=["own segment", "added segment"])
