@@ -97,7 +97,7 @@ session whose lease is live. The simulator catches `release_lease_on_reset` at s
 The gain by itself: 0.82-0.93 s to 0.15 s for writes, and to 0.04 s for reads. A kill falls back to the
 lease if the socket has unread bytes, or if the controller's next message draws a reset first. Two
 of about 25 kills took a lease's time, probably for that reason. A second,
-idle connection would avoid it, at twice the controller's connections. A failed disk ended the process
+idle connection [now avoids it](killed-server-resets-its-session.md), at twice the controller's connections. A failed disk ended the process
 with a reset, so the node now announces its stop first; that gain was not timed.
 
 A paused or cut-off primary stays at its floor, the rest of its lease.

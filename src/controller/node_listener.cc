@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "protocol/fragmenting_connection.h"
 
 namespace bulkhead {
@@ -42,6 +44,13 @@ void NodeListener::set_refusing(bool is_refusing) {
 void NodeListener::stop() {
   handlers_.reset();
   set_refusing(true);
+  // After a loss of etcd, a later term may issue the same incarnations again.
+  std::vector<std::uint64_t> watch_ids;
+  for (const auto& [id, client] : clients_) {
+    if (client.exit_watch) watch_ids.push_back(id);
+  }
+  std::ranges::sort(watch_ids);  // For the simulator's determinism.
+  for (const std::uint64_t id : watch_ids) clients_.erase(id);
 }
 
 void NodeListener::start(Handlers handlers) {
@@ -64,11 +73,16 @@ void NodeListener::disconnect_node(NodeId node_id) {
 }
 
 void NodeListener::handle_frame(std::uint64_t client_id, const Frame& frame) {
-  const Client& client = clients_.at(client_id);
+  Client& client = clients_.at(client_id);
   pb::NodeToController message;
   if (!frame.parse_into(message)) return reject_client(client_id, "malformed message");
   if (client.connection->get_unsent_bytes() > kMaxUnsentBytesPerNode) {
     return reject_client(client_id, "it does not read its messages");
+  }
+  if (message.has_exit_watch() ? client.node_id != 0 : client.exit_watch.has_value())
+    return reject_client(client_id, "a session and an exit watch share the connection");
+  if (message.has_exit_watch()) {
+    return handlers_ ? handle_exit_watch(client, message.exit_watch()) : close_client(client_id);
   }
   if (message.has_registration()) {
     return handle_register(client_id, std::move(*message.mutable_registration()));
@@ -124,6 +138,14 @@ void NodeListener::handle_register(std::uint64_t client_id, pb::Register registr
   }
 }
 
+void NodeListener::handle_exit_watch(Client& client, const pb::ExitWatch& watch) {
+  if (watch.client_address().empty()) return client.connection->send(pb::ControllerToNode());
+  // A proxy sends FINs of its own.
+  if (watch.client_address() != client.connection->get_client_address()) return;
+  client.exit_watch = watch;
+  client.timer.stop();
+}
+
 void NodeListener::refuse_client(std::uint64_t client_id, const Status& refusal) {
   Client& client = clients_.at(client_id);
   end_session(client);
@@ -140,7 +162,12 @@ void NodeListener::reject_client(std::uint64_t client_id, std::string_view reaso
 }
 
 void NodeListener::close_client(std::uint64_t client_id) {
-  end_session(clients_.extract(client_id).mapped());
+  const auto entry = clients_.extract(client_id);
+  Client& client = entry.mapped();
+  end_session(client);
+  if (client.exit_watch && client.connection->has_peer_exited() && handlers_ &&
+      handlers_->on_exited)
+    handlers_->on_exited(NodeId(client.exit_watch->node_id()), client.exit_watch->incarnation());
 }
 
 void NodeListener::start_idle_timer(std::uint64_t client_id) {

@@ -25,6 +25,8 @@ class NodeListener {
     // See Connection::has_peer_exited().
     absl::AnyInvocable<void(NodeId, bool has_exited)> on_closed;
     Callback on_fragment;  // A part of a large message has arrived. May be empty.
+    // The process that had this incarnation has exited. See pb::ExitWatch. May be empty.
+    absl::AnyInvocable<void(NodeId, std::uint64_t incarnation)> on_exited;
   };
 
   // For the placement sessions inside the nodes' sessions.
@@ -61,11 +63,13 @@ class NodeListener {
     std::unique_ptr<Connection> connection;
     NodeId node_id;  // 0 without a session.
     std::optional<pb::Register> held_registration;
+    std::optional<pb::ExitWatch> exit_watch;
     Timer timer;  // Limits the time without a session, and the time that a registration is held.
   };
 
   void handle_frame(std::uint64_t client_id, const Frame& frame);
   void handle_register(std::uint64_t client_id, pb::Register registration);
+  void handle_exit_watch(Client& client, const pb::ExitWatch& watch);
   void refuse_client(std::uint64_t client_id, const Status& refusal = {});
   void reject_client(std::uint64_t client_id, std::string_view reason);
   void close_client(std::uint64_t client_id);

@@ -29,6 +29,8 @@ constexpr Duration kLargeZoneBatchInterval = 50ms;
 // leader.
 constexpr Duration kPromptLeaseInterval = 4ms;
 constexpr Duration kPromptLeaseIntervalPerNode = 20us;
+// Spreads the handshakes for ExitWatch. A large zone's leader cannot afford those connections.
+constexpr std::size_t kExitWatchDelayMsPerNode = 10;
 constexpr Duration kRefusalThreshold = 1250ms;
 constexpr Duration kEtcdStallThreshold = 750ms;
 
@@ -59,7 +61,8 @@ void NodeService::start() {
   listener_.start({.admit_node = std::bind_front(&NodeService::check_registration, this),
                    .on_register = std::bind_front(&NodeService::handle_register, this),
                    .on_message = std::bind_front(&NodeService::handle_message, this),
-                   .on_closed = std::bind_front(&NodeService::handle_closed, this)});
+                   .on_closed = std::bind_front(&NodeService::handle_closed, this),
+                   .on_exited = std::bind_front(&NodeService::handle_exited, this)});
 }
 
 SessionState NodeService::Session::get_state() const {
@@ -168,6 +171,8 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   session.phase = Phase::kRegistering;
   detector_.record_registration();
   registered.set_incarnation(session.incarnation);
+  if (!is_large_zone())
+    registered.set_exit_watch_delay_ms(kExitWatchDelayMsPerNode * sessions_.size());
   const bool is_restart = registration.is_restart();
   CompletionCounter prerequisites([this, &session, &connection, registered = std::move(registered),
                                    registration = std::move(registration)]() mutable {
@@ -325,7 +330,25 @@ void NodeService::handle_closed(NodeId id, bool has_exited) {
     store_mark(session.node);
   }
   has_exited |= is_bug_injected("release_lease_on_reset");
-  if (!has_exited || !session.has_direct_connection) return;
+  if (has_exited && session.has_direct_connection) release_exited_lease(session);
+}
+
+// The session's own connection may end before or after this, with a FIN or with a reset.
+void NodeService::handle_exited(NodeId id, std::uint64_t incarnation) {
+  const auto found = sessions_by_id_.find(id);
+  if (found == sessions_by_id_.end()) return;
+  Session& session = *found->second;
+  if (incarnation == 0 || session.incarnation != incarnation ||
+      session.node.record.exited_incarnation() == incarnation) {
+    return;
+  }
+  if (session.phase == Phase::kActive) listener_.disconnect_node(id);
+  if (session.phase != Phase::kDisconnected) return;
+  record_exit(session);
+  release_exited_lease(session);
+}
+
+void NodeService::release_exited_lease(Session& session) {
   session.phase = Phase::kStopped;
   session.last_heartbeat_at -= kLeaseTerm;
   session.channel.release_lease();

@@ -85,6 +85,8 @@ class NodeService {
   // Returns the volumes for which should_fail_over() may have become true.
   std::vector<VolumeId> update_conditions(NodeState& node, const pb::Heartbeat& heartbeat);
   void handle_closed(NodeId id, bool has_exited);
+  void handle_exited(NodeId id, std::uint64_t incarnation);
+  void release_exited_lease(Session& session);
   void record_exit(const Session& session);
   void store_mark(const NodeState& node);
   void store_some_marks();

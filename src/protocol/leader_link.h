@@ -49,6 +49,9 @@ class LeaderLink {
   void reset_backoff() { backoff_.reset(); }
 
   [[nodiscard]] bool is_connected() const { return is_connected_; }
+  [[nodiscard]] const std::string& get_address() const {
+    return options_.addresses[address_index_];
+  }
   // See Connection. A frame must have arrived since on_connecting.
   [[nodiscard]] std::string get_client_address() const {
     return connections_[address_index_]->get_client_address();

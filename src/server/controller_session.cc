@@ -26,6 +26,7 @@ ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderO
       zone_(leader.zone),
       description_(std::move(description)),
       handlers_(std::move(handlers)),
+      exit_connection_(runtime, network),
       heartbeats_(runtime, store.get_node_id(), kHeartbeatInterval, kSustainedHeartbeatRate,
                   [this](std::uint64_t number) { send_heartbeat(number); }),
       link_(runtime, network, std::move(leader),
@@ -131,6 +132,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   last_refusal_.clear();
   link_.reset_backoff();
   link_.keep_spare_connections();
+  exit_watch_delay_ = to_duration(registered.exit_watch_delay_ms());
   // A lease is valid only for the configs of its own connection.
   lease_ = {.excluded_volume_ids = {registered.unconfirmed_volume_ids().begin(),
                                     registered.unconfirmed_volume_ids().end()}};
@@ -288,6 +290,11 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
 void ControllerSession::handle_lease(const pb::Lease& lease) {
   const std::optional<Time> sent_at = heartbeats_.find_sending_time(lease.heartbeat_number());
   if (!sent_at || is_stopped_) return;
+  if (exit_watch_delay_ != Duration::zero()) {
+    exit_connection_.bind_session(
+        {.address = link_.get_address(), .role = Role::kController, .zone = zone_},
+        store_.get_node_id(), state_.incarnation(), std::exchange(exit_watch_delay_, {}));
+  }
   handlers_.on_activity_interval(to_duration(lease.activity_interval_ms()));
   const bool was_valid = lease_.is_valid(runtime_.get_time());
   lease_.expires_at = std::max(lease_.expires_at, *sent_at + kLeaseTerm);
@@ -316,6 +323,7 @@ void ControllerSession::handle_disconnect(const Status& status) {
   is_registered_ = false;
   applied_update_number_ = 0;
   keepalive_timer_.stop();
+  exit_connection_.stop_connecting();
   heartbeats_.stop();
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/membership.pb.h"
 #include "replication/lease.h"
 #include "replication/replica_table.h"
+#include "server/exit_connection.h"
 #include "server/kept_copy_reporter.h"
 #include "server/periodic_sender.h"
 
@@ -102,6 +103,8 @@ class ControllerSession final : public LeaseSource {
   absl::btree_set<PairId> unreported_ids_;
   KeptCopyReporter kept_copies_{replicas_};
   std::string unreported_address_;
+  Duration exit_watch_delay_{};  // Zero once the session's first lease has arrived.
+  ExitConnection exit_connection_;
   Timer keepalive_timer_{runtime_};
   PeriodicSender heartbeats_;
   LeaderLink link_;

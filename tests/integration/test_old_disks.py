@@ -141,8 +141,12 @@ def test_forced_removal_releases_the_peer(volume):
     cluster.wait_for_health("db", excluded_server=volume.mirror)
 
 
-@pytest.mark.parametrize("witness", ["clean_stop", "exit_of_peer"])
+@pytest.mark.parametrize("witness", ["clean_stop", "exit_of_peer", "exit_of_paused_peer"])
 def test_stored_witness_needs_no_operator(volume, witness):
+    def wait_for_failover():
+        wait_until(lambda: read_metrics(cluster, volume.mirror)['server_replicas{role="primary"}'],
+                   "the mirror is the primary")
+
     cluster = volume.cluster
     cluster.cli.run("recovery", "pause", "--zone", "a")
     cluster.kill_processes(volume.agent)
@@ -152,10 +156,13 @@ def test_stored_witness_needs_no_operator(volume, witness):
         cluster.stop_processes(volume.mirror)
         cluster.start_processes(*volume.controllers)
     else:
+        if witness == "exit_of_paused_peer":
+            # It leaves the failover's config unread, so its exit resets its session's connection.
+            cluster.pause_processes(volume.primary)
+            wait_for_failover()
         cluster.kill_processes(volume.primary)
         # The mirror stores the exit before the failover's config.
-        wait_until(lambda: read_metrics(cluster, volume.mirror)['server_replicas{role="primary"}'],
-                   "the mirror is the primary")
+        wait_for_failover()
         time.sleep(1)
         cluster.kill_processes(volume.mirror)
     cluster.start_processes(volume.mirror, volume.agent)

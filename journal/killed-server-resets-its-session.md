@@ -1,0 +1,22 @@
+# The controller missed the exit of a killed server
+
+**Found by** `test_stored_witness_needs_no_operator[exit_of_peer]`, which failed once in four runs on a busy machine.
+
+**How it showed.** A primary was killed, and its mirror crashed before it had been copied. After its restart the mirror had no
+[witness](old-disk-serves-without-a-witness.md), and waited for the primary or for an operator.
+
+**Cause.** Only a FIN proves an exit, and the kernel resets a dead process's socket if it has unread bytes. The controller keeps sending leases and
+configs on the session's connection. In 14 runs of that scenario, 13 left all of the server's sockets to the controllers in `TIME_WAIT`, and were served. One
+did not, and waited. Pausing the primary before the kill makes that certain. The same race made [some failovers](write-stall.md) wait for the lease.
+
+**Fix.** After its first lease a node opens a second connection to the leader, and binds it to its incarnation (`ExitWatch`). The controller sends nothing on it
+afterwards, so an exit ends it with a FIN. The proof is the same as before, with the same comparison of addresses against a proxy. A binding ends with the
+leader's term, and proves nothing about a later incarnation. The controller invites the node, so either may be of an earlier release.
+
+**Rejected.** A reset, even with a refused connection, is no proof, because a firewall causes both. The survivor could record a mere absence and then refuse to
+pair with that incarnation. That would also cover a loss of power, but a pair would need the controller to heal after some link failures.
+
+**Cost.** The leader has a second connection for each node, and one more TLS handshake for each after a takeover, spread over 10 ms for each node of the zone. That load was not
+measured, so a zone of 2,000 nodes or more opens no such connections. There, and until a node has connected, an exit with unread bytes still counts as silence.
+
+**Tests.** `test_stored_witness_needs_no_operator[exit_of_paused_peer]`, which fails without the fix, and `ExitWatchTest`.
