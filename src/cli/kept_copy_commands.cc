@@ -12,19 +12,35 @@ namespace {
 using nlohmann::json;
 using enum Parameter::Kind;
 
-// The newest kept copy of --segment on the server --from.
+// The kept copy of --segment on the server --from. Each of its shards may have one.
 Result<json> select_copy(const CliSession& session, const json& document) {
   const std::string server = session.arguments.get_text("--from");
   int segment_index = 0;
   BULKHEAD_RETURN_IF_ERROR(session.arguments.parse_into(
       "--segment", make_integer_parser(0, kMaxSegmentCount - 1), segment_index));
+  std::vector<json> copies;
   for (const json& copy : document.value("kept_copies", json::array())) {
-    if (copy.at("server") == server && copy.value("segment", 0) == segment_index) return copy;
+    if (copy.at("server") == server && copy.value("segment", 0) == segment_index &&
+        (!session.arguments.has("--last-sequence") ||
+         session.arguments.get_text("--last-sequence") == format_field(copy, "last_sequence"))) {
+      copies.push_back(copy);
+    }
   }
+  const auto is_distinct = [&](const json& copy) {
+    return copy.at("last_sequence") != copies.front().at("last_sequence");
+  };
+  if (std::ranges::any_of(copies, is_distinct)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "server {:?} keeps {} copies of {}\nSelect one with --last-sequence. "
+                      "`bulkhead volume explain` lists their sequence numbers.",
+                      server, copies.size(), session.arguments.get_text("NAME"));
+  }
+  if (!copies.empty()) return copies.front();
   return make_error(StatusCode::kNotFound,
-                    "server {:?} has reported no kept copy of {}\nStart the server. `bulkhead "
+                    "server {:?} has reported no kept copy of {}{}\nStart the server. `bulkhead "
                     "volume explain` lists the copies, and their --segment if there is one.",
-                    server, session.arguments.get_text("NAME"));
+                    server, session.arguments.get_text("NAME"),
+                    session.arguments.has("--last-sequence") ? " with that --last-sequence" : "");
 }
 
 json make_selector(const json& copy) {
@@ -76,9 +92,11 @@ Status discard_copy(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(copy, select_copy(session, list));
   if (!session.arguments.has("--accept-data-loss")) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "the copy on {} {}\nIf `bulkhead volume export` has saved it, or it is not "
-                      "needed, repeat this with --accept-data-loss.",
-                      format_field(copy, "server"), describe_kept_copy(copy));
+                      "the copy on {} {}\nIf `bulkhead volume export` with --epoch {} "
+                      "--last-sequence {} has saved it, or it is not needed, repeat this with "
+                      "--accept-data-loss.",
+                      format_field(copy, "server"), describe_kept_copy(copy),
+                      format_field(copy, "member_epoch"), format_field(copy, "last_sequence"));
   }
   BULKHEAD_RETURN_IF_ERROR(
       session.api.call({"POST", target + "/discard-copy", make_selector(copy)}).status());
@@ -95,6 +113,7 @@ CommandList list_kept_copy_commands() {
       make_tenant_parameter(),
       {"--from", kRequired, "SERVER", "The server that keeps the copy; see `volume explain`"},
       {"--segment", kOptional, "INDEX", "Of a segmented volume; 0 by default"},
+      {"--last-sequence", kOptional, "NUMBER", "Of the copy, if the server keeps several"},
       {"--accept-data-loss", kFlag, "", "Without it, only say what would be lost"}};
   return {
       make_api_command(

@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+
 #include <set>
 
 #include "cli/attachment.h"
@@ -138,6 +140,13 @@ Status explain_volume(const CliSession& session) {
   return print_result(session.arguments, explanation, format_explanation);
 }
 
+template <typename Number>
+Result<Number> parse_copy_number(const std::string& text) {
+  std::uint64_t value = 0;
+  if (absl::SimpleAtoi(text, &value)) return Number(value);
+  return make_error(StatusCode::kInvalidArgument, "{:?} is not a non-negative integer", text);
+}
+
 Status export_volume(const Arguments& arguments) {
   BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(arguments.get_text("ID")));
   set_logged_zone(id.zone);
@@ -145,10 +154,17 @@ Status export_volume(const Arguments& arguments) {
   std::optional<std::uint64_t> segment_index;
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into(
       "--segment", make_integer_parser(0, kMaxSegmentCount - 1), segment_index));
+  ExportSelector selector{.is_set_aside = arguments.has("--set-aside")};
+  BULKHEAD_RETURN_IF_ERROR(
+      arguments.parse_into("--epoch", parse_copy_number<Epoch>, selector.epoch));
+  BULKHEAD_RETURN_IF_ERROR(
+      arguments.parse_into("--last-sequence", parse_copy_number<Sequence>, selector.last_sequence));
   BULKHEAD_ASSIGN_OR_RETURN(
       summary, export_replica(arguments.get_text("--disk"),
                               get_pair_id(id.number + segment_index.value_or(0)), image,
-                              segment_index, arguments.has("--set-aside")));
+                              segment_index, selector));
+  for (const std::string& options : summary.other_copies)
+    print_note("warning: the disk has another copy of the volume; export it with " + options);
   if (summary.outdated_reason.empty()) {
     print_note("note: the image is outdated if `bulkhead volume show` no longer names this server");
   } else {
@@ -309,6 +325,8 @@ CommandList list_volume_commands() {
         {"--segment", kOptional, "INDEX",
          "Of a segmented volume, whose images are then concatenated"},
         {"--set-aside", kFlag, "", "The copy that the server has set aside, not its replica"},
+        {"--epoch", kOptional, "NUMBER", "Of the copy to export; see `volume explain`"},
+        {"--last-sequence", kOptional, "NUMBER", "Of the copy to export; see `volume explain`"},
         {"--output", kRequired, "FILE", "The image, which must not exist"}},
        export_volume},
   };

@@ -1,6 +1,7 @@
 #include "server/replica_export.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,7 +14,6 @@
 #include "io/wait_for_value.h"
 #include "protocol/segment_layout.h"
 #include "replication/replica.h"
-#include "replication/set_aside_copies.h"
 #include "storage/device/shard_disk.h"
 #include "storage/store.h"
 
@@ -91,7 +91,6 @@ struct OpenedShard {
   std::unique_ptr<Disk> disk;
   std::vector<std::string> losses;
   std::unique_ptr<Store> store;
-  PairId store_id;
 };
 
 bool is_complete_copy(const pb::ReplicaRecord& record) {
@@ -108,27 +107,57 @@ Sequence get_last_sequence(const StoredReplica& replica, const pb::ReplicaRecord
                                : replica.last_sequence;
 }
 
-// The id under which the store has the pair's replica, or its copy that is set aside.
-std::optional<PairId> find_store_id(Runtime& runtime, Store& store, PairId pair_id,
-                                    bool is_set_aside) {
-  if (!is_set_aside) return store.find_replica(pair_id) ? std::optional(pair_id) : std::nullopt;
-  SetAsideCopies copies(runtime, store);
-  for (const PairId id : store.list_replicas()) {
-    pb::ReplicaRecord record;
-    if (record.ParseFromString(store.find_replica(id)->metadata) && record.is_set_aside())
-      copies.load_replica(id, record);
+struct StoredCopy {
+  std::shared_ptr<OpenedShard> shard;
+  PairId store_id;
+  pb::ReplicaRecord record;
+  bool is_complete = false;
+  Epoch epoch;
+  Sequence last_sequence;
+
+  // A candidate or a cached copy has no write that the others lack.
+  [[nodiscard]] bool is_member_data() const { return is_complete && !record.is_candidate(); }
+  [[nodiscard]] std::string format_options() const {
+    return fmt::format("--epoch {} --last-sequence {}", epoch, last_sequence);
   }
-  const SetAsideCopies::Copy* copy = copies.find_copy(pair_id);
-  return copy != nullptr ? std::optional(copy->store_id) : std::nullopt;
+  [[nodiscard]] bool matches(const ExportSelector& selector) const {
+    const bool is_any_kind = !selector.is_set_aside && (selector.epoch || selector.last_sequence);
+    return (is_any_kind || record.is_set_aside() == selector.is_set_aside) &&
+           selector.epoch.value_or(epoch) == epoch &&
+           selector.last_sequence.value_or(last_sequence) == last_sequence;
+  }
+};
+
+// The pair's replica, and its copies that are set aside.
+std::vector<StoredCopy> list_stored_copies(const std::shared_ptr<OpenedShard>& shard,
+                                           PairId pair_id) {
+  const Store& store = *shard->store;
+  std::vector<StoredCopy> copies;
+  for (const PairId id : store.list_replicas()) {
+    const StoredReplica& replica = *store.find_replica(id);
+    pb::ReplicaRecord record;
+    const bool is_parsed = record.ParseFromString(replica.metadata);
+    if (id != pair_id && !(record.is_set_aside() && record.config().volume_id() == pair_id))
+      continue;
+    copies.push_back({shard, id, record, is_parsed && is_complete_copy(record),
+                      get_data_epoch(store, record), get_last_sequence(replica, record)});
+  }
+  return copies;
 }
 
-// The newest complete copy has the highest rank.
-std::tuple<bool, Epoch, Sequence> rank_copy(const Store& store, PairId pair_id) {
-  const StoredReplica& replica = *store.find_replica(pair_id);
-  pb::ReplicaRecord record;
-  if (!record.ParseFromString(replica.metadata)) return {};
-  return {is_complete_copy(record), get_data_epoch(store, record),
-          get_last_sequence(replica, record)};
+std::vector<std::string> list_copy_options(const std::vector<StoredCopy>& copies,
+                                           const StoredCopy* excluded = nullptr) {
+  std::vector<std::string> options;
+  for (const StoredCopy& copy : copies) {
+    if (&copy != excluded && copy.is_member_data()) options.push_back(copy.format_options());
+  }
+  return options;
+}
+
+Status make_selection_error(StatusCode code, std::string_view cause,
+                            const std::vector<StoredCopy>& copies) {
+  return make_error(code, "{}\nSelect a copy that `bulkhead volume explain` lists, with {}.", cause,
+                    fmt::join(list_copy_options(copies), " or "));
 }
 
 Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
@@ -169,16 +198,17 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
 Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, PairId pair_id,
                                      const std::filesystem::path& output_path,
                                      std::optional<std::uint64_t> segment_index,
-                                     bool is_set_aside) {
+                                     const ExportSelector& selector) {
   BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = disk_path}));
   BULKHEAD_ASSIGN_OR_RETURN(regions, read_shard_regions(*file));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
-  Status error = make_error(StatusCode::kNotFound, "{} has no {} of volume {}", disk_path.string(),
-                            is_set_aside ? "set-aside copy" : "replica", format_volume_id(pair_id));
+  Status error =
+      make_error(StatusCode::kNotFound, "{} has no {} of volume {}", disk_path.string(),
+                 selector.is_set_aside ? "set-aside copy" : "replica", format_volume_id(pair_id));
   // Several shards may hold a copy, such as a member and a former member.
-  std::unique_ptr<OpenedShard> newest;
+  std::vector<StoredCopy> copies;
   for (std::size_t index = 0; index < regions.size(); ++index) {
-    auto shard = std::make_unique<OpenedShard>();
+    auto shard = std::make_shared<OpenedShard>();
     shard->disk = create_shard_disk(*loop, file, read_shard_ranges(*file, regions, index));
     auto store = wait_for_value<Result<std::unique_ptr<Store>>>(*loop, [&](auto completion) {
       Store::open(*loop, *shard->disk, {.is_read_only = true, .salvage_losses = &shard->losses},
@@ -187,22 +217,38 @@ Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, Pai
     // Another shard may hold the replica, so an error counts only if none does.
     if (!store.ok()) {
       error = store.status();
-    } else if (const auto store_id = find_store_id(*loop, **store, pair_id, is_set_aside)) {
-      shard->store = *std::move(store);
-      shard->store_id = *store_id;
-      if (!newest ||
-          rank_copy(*shard->store, *store_id) > rank_copy(*newest->store, newest->store_id)) {
-        newest = std::move(shard);
-      }
-    } else if (!shard->losses.empty()) {
+      continue;
+    }
+    shard->store = *std::move(store);
+    const std::vector<StoredCopy> found = list_stored_copies(shard, pair_id);
+    copies.insert(copies.end(), found.begin(), found.end());
+    if (!shard->losses.empty() &&
+        std::ranges::none_of(found, [&](const auto& copy) { return copy.matches(selector); })) {
       error = make_error(StatusCode::kDataLoss,
                          "the readable part of {} has no replica of volume {}: {}",
                          disk_path.string(), format_volume_id(pair_id), shard->losses.front());
     }
   }
-  if (!newest) return error;
-  auto summary = write_image(*loop, *newest->store, newest->store_id, output_path, segment_index);
-  if (summary.ok()) summary->metadata_losses = newest->losses;
+  const auto newest = std::ranges::max_element(copies, {}, [&](const StoredCopy& copy) {
+    return std::tuple(copy.matches(selector), copy.is_complete, copy.epoch, copy.last_sequence);
+  });
+  if (newest == copies.end() || !newest->matches(selector)) {
+    if (!absl::IsNotFound(error) || list_copy_options(copies).empty()) return error;
+    return make_selection_error(StatusCode::kNotFound,
+                                "no copy of the volume on this disk matches the options", copies);
+  }
+  if (std::ranges::any_of(copies, [&](const StoredCopy& copy) {
+        return copy.matches(selector) && copy.is_member_data() &&
+               copy.record.history().history_id() != newest->record.history().history_id();
+      })) {
+    return make_selection_error(StatusCode::kFailedPrecondition,
+                                "this disk has copies of several histories of the volume", copies);
+  }
+  auto summary =
+      write_image(*loop, *newest->shard->store, newest->store_id, output_path, segment_index);
+  if (!summary.ok()) return summary;
+  summary->metadata_losses = newest->shard->losses;
+  summary->other_copies = list_copy_options(copies, &*newest);
   return summary;
 }
 

@@ -24,15 +24,25 @@ struct ExportSummary {
   std::vector<std::uint64_t> bad_blocks;
   // The metadata that could not be read. With any, the image may have zeros or older data anywhere.
   std::vector<std::string> metadata_losses;
+  // For each further copy of the pair on the disk, the options that select it.
+  std::vector<std::string> other_copies;
+};
+
+// A disk may have a copy on each shard, and copies that are set aside. The latter match only with
+// one of these fields.
+struct ExportSelector {
+  bool is_set_aside = false;
+  std::optional<Epoch> epoch;
+  std::optional<Sequence> last_sequence;
 };
 
 // Writes a replica on a stopped server's disk to a new sparse raw image, without changing the
 // disk. Refuses an existing `output_path` and an incomplete copy. `segment_index` must be given
 // exactly if the pair is a segment, so that nobody takes its image for the volume's. Blocks.
-// With `is_set_aside`, it takes the newest copy that a server has set aside instead.
+// It takes the newest copy that matches `selector`, and refuses to choose between histories.
 Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, PairId pair_id,
                                      const std::filesystem::path& output_path,
                                      std::optional<std::uint64_t> segment_index = {},
-                                     bool is_set_aside = false);
+                                     const ExportSelector& selector = {});
 
 }  // namespace bulkhead

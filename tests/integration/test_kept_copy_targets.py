@@ -15,9 +15,10 @@ from test_kept_copies import BLOCK_SIZE, NEW_BLOCK, OLD_BLOCK, get_disk_path, li
 CHUNK = generate_data(256 * KIB, 3)  # A whole chunk skips the log, so the disk has it once.
 
 
-def keep_copies_on_all_other_servers(start_cluster, size_bytes):
+def keep_copies_on_all_other_servers(start_cluster, size_bytes, **cluster_options):
     """Promotes a former member, so that the two old members keep copies of another history."""
-    cluster = start_cluster(metrics=True, servers_per_zone=4, server_capacity="32MiB")
+    cluster = start_cluster(metrics=True, servers_per_zone=4,
+                            **{"server_capacity": "32MiB", **cluster_options})
     cluster.create_volume("db", size_bytes)
     handle = connect_nbd(cluster.attach_volume("db"))
     write_range(handle, OLD_BLOCK)
@@ -108,6 +109,35 @@ def test_copy_of_another_history_is_set_aside_for_a_re_mirror(start_cluster, tmp
     wait_until(lambda: cluster.cli.try_run(*discard).returncode == 0, "the copy is discarded", 60)
     assert target not in list_kept_copies(cluster)
     assert read_range(handle, 2 * BLOCK_SIZE) == OLD_BLOCK + NEW_BLOCK
+
+
+def test_kept_copy_beside_a_member_on_another_shard_is_exported(start_cluster, tmp_path):
+    cluster, mirror, handle = keep_copies_on_all_other_servers(
+        start_cluster, MIB, server_capacity="128MiB", shards=2)
+    cluster.kill_processes(mirror)
+    assert poll_command(handle, start_write(handle, OLD_BLOCK, 0), 10)
+    volume = cluster.wait_for_health("db", excluded_server=mirror)
+    target = volume["mirror"]
+    copies = cluster.cli.run("volume", "explain", "a/db")["kept_copies"]
+    (copy,) = [copy for copy in copies if copy["server"] == target]
+    assert not copy["is_set_aside"]
+    cluster.stop_processes(target)
+
+    export = ("volume", "export", volume["id"], "--disk", get_disk_path(cluster, target),
+              "--output", tmp_path / "image")
+    options = f"--epoch {copy['member_epoch']} --last-sequence {copy['last_sequence']}"
+    for arguments in ((), ("--epoch", "1000")):
+        result = cluster.cli.try_run(*export, *arguments)
+        assert result.returncode != 0 and options in result.stderr
+    cluster.cli.run(*export, *options.split())
+    assert (tmp_path / "image").read_bytes() == NEW_BLOCK.ljust(MIB, b"\0")
+
+    cluster.start_processes(target)
+    discard = ("volume", "discard-copy", "a/db", "--from", target, "--accept-data-loss",
+               "--last-sequence")
+    assert cluster.cli.try_run(*discard, "1000").returncode != 0
+    wait_until(lambda: cluster.cli.try_run(*discard, str(copy["last_sequence"])).returncode == 0,
+               "the copy is discarded", 60)
 
 
 def test_kept_copy_without_space_beside_it_is_forecast_and_explained(start_cluster):
