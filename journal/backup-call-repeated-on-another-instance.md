@@ -16,6 +16,9 @@ that had succeeded was reported as failed. The command line met the same when an
 A reader of the code also saw that one tenant's failed jobs displaced the results of all others from the 1,000 that an instance keeps. The tenant with the
 most results now loses one.
 
+A tester of the fix ran one restore on two instances at once. The instance that was fenced kept answering repetitions with its failure, although the volume was restored.
+A repetition now runs a failed restore again (`RepetitionRunsAFailedRestoreAgainUnlessItWasCancelled`).
+
 **Rejected.** A key in the manifest cannot be added by a call that resumes the backup, since no object is written with two contents. The key of the volume's
 create is no evidence either: a controller of 0.2.0 creates a blank volume without `restoring_from`.
 

@@ -51,6 +51,10 @@ std::vector<std::string> BackupJobs::list_store_names() const {
 const BackupJob* BackupJobs::find_repeated_job(const BackupCall& call) const {
   if (call.idempotency_key.empty()) return nullptr;
   for (const auto& [id, job] : jobs_) {
+    // A repetition on another instance may have fenced this restore, and then completed it.
+    if (call.request.action() == pb::BackupRequest::RESTORE && !job.result.ok() &&
+        !absl::IsCancelled(job.result.status()))
+      continue;
     if (job.call.idempotency_key == call.idempotency_key && have_same_parameters(job.call, call))
       return &job;
   }

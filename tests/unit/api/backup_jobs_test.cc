@@ -76,6 +76,17 @@ TEST_F(BackupJobsTest, FailedJobsOfOneTenantDisplaceNoResultOfAnother) {
   EXPECT_TRUE(jobs_.find_job(call.claims, id).ok());
 }
 
+TEST_F(BackupJobsTest, RepetitionRunsAFailedRestoreAgainUnlessItWasCancelled) {
+  BackupCall call = make_call(pb::BackupRequest::RESTORE, "acme");
+  call.idempotency_key = "key";
+  const std::string fenced_id = jobs_.start_job(call).value()->id;
+  jobs_.end_job(fenced_id, absl::PermissionDeniedError("the attachment has ended"));
+  const std::string id = jobs_.start_job(call).value()->id;
+  EXPECT_NE(id, fenced_id);
+  jobs_.end_job(id, absl::CancelledError("cancelled"));
+  EXPECT_EQ(jobs_.start_job(call).value()->id, id);
+}
+
 TEST_F(BackupJobsTest, JoinsARunningJobOnlyForTheSameSnapshot) {
   BackupCall call = make_call(pb::BackupRequest::CREATE, "acme");
   call.request.set_snapshot_name("latest");
