@@ -671,8 +671,17 @@ void AdminService::handle_kept_copy_call(const AdminCallPointer& call) {
   const auto node_id = plan_discard(zone_, id, zone_.volumes.find(id), request.discard_copy());
   if (!node_id.ok()) return reply_after_confirmation(call, node_id.status());
   nodes_.get_channel(*node_id).push_discard(id);
-  nodes_.get_channel(*node_id).fence(id, [this, call, id, node_id = *node_id](bool) {
-    if (!zone_.nodes.get_node(node_id).kept_copies.contains(id)) {
+  // The node may then list an older copy of the volume, which a retry must not discard.
+  const auto identify_copy = [this, id, node_id = *node_id] {
+    const auto& copies = zone_.nodes.get_node(node_id).kept_copies;
+    const auto found = copies.find(id);
+    return found == copies.end()
+               ? std::nullopt
+               : std::optional(std::tuple(found->second.history_id(), found->second.cutover_epoch(),
+                                          found->second.last_sequence()));
+  };
+  nodes_.get_channel(*node_id).fence(id, [call, identify_copy, copy = identify_copy()](bool) {
+    if (identify_copy() != copy) {
       return call->send_reply(pb::ControllerReply());
     }
     call->send_reply(absl::UnavailableError("the server has not confirmed the discard: retry"));

@@ -125,6 +125,18 @@ TEST_F(KeptCopiesTest, DiscardsACopyUnlessItMayBeTheLast) {
   EXPECT_EQ(get_code(kDiscard), StatusCode::kFailedPrecondition);
 }
 
+// A client would repeat the call after "unavailable", and so discard the older copy too.
+TEST_F(KeptCopiesTest, DiscardSucceedsIfTheServerThenListsAnOlderCopy) {
+  keep_copy(NodeId(3), id_, 7);
+  auto& node = get_node(NodeId(3));
+  node.older_copies = node.kept_copies;
+  node.kept_copies[id_].set_history_id(5);
+  world_.run_for(1s);
+  EXPECT_EQ(get_code(kDiscard), StatusCode::kOk);
+  ASSERT_TRUE(node.kept_copies.contains(id_));
+  EXPECT_EQ(node.kept_copies[id_].history_id(), 0);
+}
+
 TEST_F(KeptCopiesTest, ServerThatKeptACopyOfAnUnknownVolumeIsNotRemoved) {
   keep_copy(NodeId(3), VolumeId(id_ + 1), 7);
   crash_nodes({3, 4});

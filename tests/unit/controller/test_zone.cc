@@ -139,7 +139,8 @@ void FakeNode::handle_frame(const Frame& frame) {
   apply_configs(message.update().configs());
   for (const std::uint64_t id : message.update().discarded_volume_ids()) {
     kept_copies.erase(VolumeId(id));
-    unkept_ids_.emplace_back(id);
+    if (!kept_copies.insert(older_copies.extract(VolumeId(id))).inserted)
+      unkept_ids_.emplace_back(id);
   }
   for (const NodeId id : convert_integers<NodeId>(message.update().down_node_ids()))
     down_node_ids.insert(id);

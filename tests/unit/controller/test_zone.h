@@ -32,6 +32,7 @@ class FakeNode {
   std::map<VolumeId, NodeId> source_node_ids;  // Of the complete candidates.
   std::vector<VolumeId> sealed_volume_ids;
   std::map<VolumeId, pb::KeptCopy> kept_copies;
+  std::map<VolumeId, pb::KeptCopy> older_copies;  // Each is listed after a discard.
   std::set<VolumeId> undersized_ids;
   std::set<NodeId> down_node_ids;
   std::map<NodeId, pb::AbsentNode> absent_peers;  // Of the updates.
