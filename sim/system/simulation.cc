@@ -217,9 +217,27 @@ class Simulation {
     }
     wait_until_clear([this] { return find_waiting_tenant(); });
     wait_until_clear([this] { return find_health_mismatch(); });
+    check_discards();
     for (const auto& server : zone_.get_servers()) {
       if (!server->is_damaged()) durability_.audit_server(*server);
     }
+  }
+
+  // It comes last, so that no discard ends a wait or frees space that the other checks would find.
+  void check_discards() {
+    const auto discard_copies = [this]() -> std::optional<Violation> {
+      const std::size_t copy_count = faults_.get_operator().discard_kept_copies();
+      if (copy_count == 0) return std::nullopt;
+      return Violation{"stuck_operator", fmt::format("{} copies outlast a discard", copy_count)};
+    };
+    if (is_over() || !discard_copies() || !wait_until_clear(discard_copies) ||
+        !wait_until_clear([this] { return find_unconverged_state(zone_, durability_); })) {
+      return;
+    }
+    for (const auto& tenant : tenants_) {
+      if (tenant->is_drained()) tenant->get_guest().read_whole_volume();
+    }
+    wait_until_clear([this] { return find_waiting_tenant(); });
   }
 
   [[nodiscard]] std::optional<Violation> find_waiting_tenant() const {

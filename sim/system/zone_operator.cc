@@ -70,6 +70,34 @@ void ZoneOperator::begin_cleanup() {
   });
 }
 
+std::size_t ZoneOperator::discard_kept_copies() {
+  std::size_t copy_count = 0;
+  for (const auto& server : zone_.get_servers()) {
+    if (server->get_node() == nullptr) continue;
+    ReplicaTable& replicas = server->get_node()->get_replicas();
+    for (const auto& [id, replica] : replicas.get_replicas()) {
+      if (replica.decide_release() < Disposal::kKeepLaterWrites) continue;
+      discard_copy(*server, id, replica.get_stored().last_sequence);
+      ++copy_count;
+    }
+    for (const auto& [id, copy] : replicas.get_set_aside_copies().get_copies()) {
+      discard_copy(*server, id, copy.last_sequence);
+      ++copy_count;
+    }
+  }
+  return copy_count;
+}
+
+void ZoneOperator::discard_copy(const ServerHost& server, PairId id, Sequence last_sequence) {
+  spdlog::debug("DISCARD volume {} on {}", id, server.get_name());
+  pb::ControllerRequest request;
+  request.set_is_operator(true);
+  request.mutable_volume()->set_volume_id(id);
+  request.mutable_discard_copy()->set_server_name(server.get_name());
+  request.mutable_discard_copy()->set_last_sequence(last_sequence);
+  zone_.get_controller_client().call(request, 5s, [](const auto&) {});
+}
+
 std::vector<ZoneOperator::Survivor> ZoneOperator::list_waiting_survivors() const {
   std::vector<Survivor> survivors;
   for (const auto& server : zone_.get_servers()) {

@@ -28,6 +28,9 @@ class ZoneOperator {
 
   // Call it when the faults have stopped.
   void begin_cleanup();
+  // Call it once the volumes are healthy. Asks to discard the copies that only an operator may
+  // delete, and returns how many there are.
+  std::size_t discard_kept_copies();
 
  private:
   using Survivor = std::pair<const ServerHost*, const Replica*>;
@@ -38,6 +41,7 @@ class ZoneOperator {
   void remove_lost_victim();
   void remove_awaited_victim();
   void add_capacity();
+  void discard_copy(const ServerHost& server, PairId id, Sequence last_sequence);
 
   World& world_;
   Zone& zone_;
