@@ -11,6 +11,7 @@ block's mark is from an earlier pair, but a promotion and the first cutover afte
 written since the promotion now waits in the same way. The cost is that such a block, if no server has it, gives `EIO` only after 10 minutes, once every former member has answered or has been removed.
 Giving the marks an earlier epoch was rejected by reading: the promoted copy could then not repair a transient error before it had a peer.
 
-A copy that is set aside still supplies no block that both members lose after the re-mirror.
+The same mistake affected a block that both members lose after the re-mirror. A replica now searches its server's set-aside copies for its own bad block,
+before it asks others and before it answers them. `SetAsideBesideMemberTest` failed without that. A server without any replica of the volume is not asked.
 
 `CopyThatIsSetAsideSuppliesABlockToTheSource` and `ReadAfterAPromotionWaitsForACopyOfTheEarlierHistory` in `LastResortTargetTest` failed before the fix.

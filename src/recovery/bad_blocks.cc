@@ -69,6 +69,32 @@ bool is_lost_content(const Buffer& block, std::uint32_t lost_checksum) {
          storage::compute_block_checksum(block.as_string_view()) == lost_checksum;
 }
 
+void find_lost_content(Store& store, std::vector<PairId> store_ids, ByteRange range,
+                       std::uint32_t lost_checksum, absl::AnyInvocable<void(Buffer)> completion) {
+  std::erase_if(store_ids, [&](PairId id) {
+    const StoredReplica* stored = store.find_replica(id);
+    return stored == nullptr || !is_block_range(range, stored->size);
+  });
+  if (store_ids.empty()) return completion({});
+  const PairId id = store_ids.front();
+  store_ids.erase(store_ids.begin());
+  store.read(id, range,
+             [&store, store_ids = std::move(store_ids), range, lost_checksum,
+              completion = std::move(completion)](ReadResult content) mutable {
+               if (is_lost_content(content.data, lost_checksum))
+                 return completion(std::move(content.data));
+               find_lost_content(store, std::move(store_ids), range, lost_checksum,
+                                 std::move(completion));
+             });
+}
+
+std::vector<PairId> list_set_aside_ids(const ReplicaTable& replicas, PairId id) {
+  std::vector<PairId> store_ids;
+  const auto [first, last] = replicas.get_set_aside_copies().get_copies().equal_range(id);
+  for (auto entry = first; entry != last; ++entry) store_ids.push_back(entry->second.store_id);
+  return store_ids;
+}
+
 BlockMatch match_block(const Replica& former, const PairHistory& history, std::uint64_t offset,
                        const BlockOrigin& origin) {
   const pb::ReplicaRecord& record = former.get_record();

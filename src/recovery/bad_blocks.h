@@ -30,6 +30,12 @@ bool may_have_been_read(const Replica& member, const BlockOrigin& origin);
 // Whether `block` is the content that had the checksum in ReadResult::lost_checksums. That is the
 // test that a read from the own disk must pass. A checksum of format 2 or 3 matches nothing.
 bool is_lost_content(const Buffer& block, std::uint32_t lost_checksum);
+// Passes the first block in `range` of `store_ids` that has `lost_checksum`, or an empty buffer.
+// With nothing to read, it does so at once.
+void find_lost_content(Store& store, std::vector<PairId> store_ids, ByteRange range,
+                       std::uint32_t lost_checksum, absl::AnyInvocable<void(Buffer)> completion);
+// The ids under which the store has the pair's copies that are set aside.
+std::vector<PairId> list_set_aside_ids(const ReplicaTable& replicas, PairId id);
 
 enum class BlockMatch {
   kNone,

@@ -47,31 +47,22 @@ bool may_hold_lost_content(ReplicaTable& replicas, const pb::PeerMessage& messag
          replica->contains({request.offset(), kBlockSize});
 }
 
-// Passes the first block in `range` of `store_ids` that has `lost_checksum`, or an empty buffer.
-void find_lost_content(Store& store, std::vector<PairId> store_ids, ByteRange range,
-                       std::uint32_t lost_checksum, absl::AnyInvocable<void(Buffer)> completion) {
-  std::erase_if(store_ids, [&](PairId id) {
-    const StoredReplica* stored = store.find_replica(id);
-    return stored == nullptr || !is_block_range(range, stored->size);
-  });
-  if (store_ids.empty()) return completion({});
-  const PairId id = store_ids.front();
-  store_ids.erase(store_ids.begin());
+// A copy that is set aside stands in for a bad block, as if the disk had returned it again.
+void read_block(Store& store, const ReplicaTable& replicas, PairId id, std::uint64_t offset,
+                absl::AnyInvocable<void(ReadResult)> completion) {
+  const ByteRange range{offset, kBlockSize};
   store.read(id, range,
-             [&store, store_ids = std::move(store_ids), range, lost_checksum,
+             [&store, store_ids = list_set_aside_ids(replicas, id), range,
               completion = std::move(completion)](ReadResult content) mutable {
-               if (is_lost_content(content.data, lost_checksum))
-                 return completion(std::move(content.data));
+               if (content.bad_blocks.empty()) return completion(std::move(content));
+               const std::uint32_t lost_checksum = content.lost_checksums.front();
                find_lost_content(store, std::move(store_ids), range, lost_checksum,
-                                 std::move(completion));
+                                 [content = std::move(content),
+                                  completion = std::move(completion)](Buffer data) mutable {
+                                   completion(data.empty() ? std::move(content)
+                                                           : ReadResult{.data = std::move(data)});
+                                 });
              });
-}
-
-std::vector<PairId> list_set_aside_ids(const ReplicaTable& replicas, PairId id) {
-  std::vector<PairId> store_ids;
-  const auto [first, last] = replicas.get_set_aside_copies().get_copies().equal_range(id);
-  for (auto entry = first; entry != last; ++entry) store_ids.push_back(entry->second.store_id);
-  return store_ids;
 }
 
 // Whether `former` is the member whose removal ended the pair in which the block was found bad.
@@ -158,7 +149,7 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
       send_replies();
     });
   };
-  store_.read(PairId(message.volume_id()), {offset, kBlockSize}, std::move(queue_block));
+  read_block(store_, replicas_, PairId(message.volume_id()), offset, std::move(queue_block));
 }
 
 void RepairSource::handle_block_query(NodeId sender, const pb::PeerMessage& message) {

@@ -287,6 +287,36 @@ TEST_F(LastResortTargetTest, CopyThatIsSetAsideSuppliesABlockToTheSource) {
   EXPECT_EQ(read_value(open_client(), kSecondBlock), 'z');
 }
 
+// The parameter is the index of the primary.
+class SetAsideBesideMemberTest : public LastResortTargetTest,
+                                 public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(SetAsideBesideMemberTest, SuppliesABlockThatBothMembersHaveLost) {
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'z'));
+  world.run_for(10s);
+  strand_write_on_mirror();
+  remirror(0, 2);
+  kill_server(2);
+  start_server(1);
+  world.run_for(10s);
+  sim::Medium& medium = *servers[1].medium;
+  const sim::Medium::Image kept_image = medium.get_image();
+  remirror(0, 1);
+  commit_epoch(GetParam(), 1 - GetParam(), {0, 1});
+  world.run_for(10s);
+  corrupt_blocks(0, 'z');
+  for (const auto& [offset, block] : sim::Medium::Image(medium.get_image())) {
+    const auto kept = kept_image.find(offset);
+    if (block && std::ranges::count(*block, 'z') == kBlockSize &&
+        (kept == kept_image.end() || kept->second != block)) {
+      medium.corrupt_block(offset);
+    }
+  }
+  EXPECT_EQ(read_value(open_client(), kSecondBlock), 'z');
+}
+
+INSTANTIATE_TEST_SUITE_P(Primary, SetAsideBesideMemberTest, testing::Values(0, 1));
+
 TEST_F(LastResortTargetTest, ReadAfterAPromotionWaitsForACopyOfTheEarlierHistory) {
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'z'));
   world.run_for(10s);
