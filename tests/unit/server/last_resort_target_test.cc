@@ -1,6 +1,7 @@
 // Re-mirrors onto a kept copy or a stale member ("Targets of last resort" in
 // docs/former-members.md).
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/server/scripted_zone.h"
@@ -160,6 +161,37 @@ TEST_F(LastResortTargetTest, InterruptedCopySuppliesItsBlockToTheOtherMember) {
   EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
   EXPECT_EQ(read_value(writer_, kSecondBlock), 'b');
   EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+}
+
+// A known issue. Node 2 has an error marker for 'a', and never receives the write 'd'.
+TEST_F(LastResortTargetTest, UncommittedWriteOfALostSourceIsExpectedToReplaceAKeptBlock) {
+  kill_server(1);
+  corrupt_blocks(0, 'a');
+  remirror(0, 2);
+  ASSERT_TRUE(write_value(writer_, {kChunkSize, 2 * kChunkSize}, 'c'));
+  world.run_for(1s);
+  PendingWrite write;
+  strand_write([&] { write = start_write(writer_, kFirstBlock, 'd'); }, 0, 2);
+  world.run_for(100ms);
+  kill_server(2);
+  world.get_fabric().reset_connections(get_host(0));
+  world.get_fabric().heal();
+  start_server(1);
+  begin_slow_copy(0, 1);
+  ASSERT_FALSE(write->has_value());
+  get_client_process(0).crash();
+  kill_server(0);
+  start_server(2);
+  commit_epoch(2, 0, {});
+  force_new_attachment({});
+  world.run_for(1s);
+  publish_config({1, 2});
+  remove_peer(2);
+  world.run_for(30s);
+  remirror(2, 3);
+  const std::optional<char> value = read_value(open_client(), kFirstBlock);
+  ASSERT_TRUE(value.value_or('a') == 'a' || value == 'd');
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
 }
 
 // The restart of the source makes it send the whole chunk, in pieces.
