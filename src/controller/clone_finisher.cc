@@ -26,13 +26,19 @@ bool has_retained_member(const VolumeTable& table, const pb::VolumeRecord& clone
 
 }  // namespace
 
-CloneFinisher::CloneFinisher(Runtime& runtime, ZoneState& zone, ConfigManager& configs)
-    : zone_(zone), configs_(configs), timer_(runtime) {
+CloneFinisher::CloneFinisher(Runtime& runtime, ZoneState& zone, ConfigManager& configs,
+                             const VolumePurger& purger)
+    : zone_(zone), configs_(configs), purger_(purger), timer_(runtime) {
   timer_.start(kCloneScanInterval, [this] { scan_volumes(); });
 }
 
 void CloneFinisher::scan_volumes() {
   timer_.start(kCloneScanInterval, [this] { scan_volumes(); });
+  std::erase_if(refusals_, [this](const auto& entry) {
+    const pb::VolumeRecord* volume = zone_.volumes.find(entry.first);
+    return volume == nullptr || volume->is_deleted() ||
+           find_clone_outcome(zone_, *volume).value_or(Status()).ok();
+  });
   const auto& ids = zone_.volumes.get_unfinished_clone_ids();
   for (std::size_t count = std::min(ids.size(), kMaxScannedCloneCount); count > 0 && !ids.empty();
        --count) {
@@ -48,7 +54,7 @@ void CloneFinisher::check_volume(VolumeId id) {
       configs_.is_changing(id) || find_unconfirmed_pair(zone_.volumes, current) != nullptr) {
     return;
   }
-  const std::optional<Status> outcome = find_clone_outcome(zone_, current);
+  const std::optional<Status> outcome = find_final_outcome(current);
   if (!outcome) return;
   pb::VolumeRecord record = current;
   if (outcome->ok()) {
@@ -63,6 +69,24 @@ void CloneFinisher::check_volume(VolumeId id) {
     record.clear_operations();
   }
   configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});
+}
+
+std::optional<Status> CloneFinisher::find_final_outcome(const pb::VolumeRecord& volume) const {
+  std::optional<Status> outcome = find_clone_outcome(zone_, volume);
+  if (!outcome || outcome->ok() || has_retained_member(zone_.volumes, volume)) return outcome;
+  std::vector<NodeId> refusing_ids;
+  for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, volume)) {
+    for (const NodeId id : {NodeId(pair->primary_node_id()), NodeId(pair->mirror_node_id())}) {
+      const NodeState* node = zone_.nodes.find(id);
+      if (node != nullptr && node->is_up() &&
+          node->get_condition(VolumeId(pair->volume_id())) == pb::ReplicaCondition::UNUSABLE) {
+        refusing_ids.push_back(id);
+      }
+    }
+  }
+  if (!purger_.is_refusal_final(refusals_[VolumeId(volume.volume_id())], refusing_ids))
+    return std::nullopt;
+  return outcome;
 }
 
 std::optional<Status> CloneFinisher::find_outcome(const pb::VolumeRecord& volume) const {
@@ -81,7 +105,7 @@ std::optional<Status> CloneFinisher::find_outcome(const pb::VolumeRecord& volume
               ? "one of its servers has failed, and the other has a bad block in the snapshot"
               : "neither of its servers still had the snapshot and the space for it");
     default:
-      return find_clone_outcome(zone_, volume);
+      return find_final_outcome(volume);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/config_manager.h"
+#include "controller/volume_purger.h"
 
 namespace bulkhead {
 
@@ -8,7 +9,8 @@ namespace bulkhead {
 // reported only after that commit, so a clone that fails before it can be purged.
 class CloneFinisher {
  public:
-  CloneFinisher(Runtime& runtime, ZoneState& zone, ConfigManager& configs);
+  CloneFinisher(Runtime& runtime, ZoneState& zone, ConfigManager& configs,
+                const VolumePurger& purger);
 
   // Call when a member's report has changed. The volume must have a record.
   void check_volume(VolumeId id);
@@ -17,9 +19,13 @@ class CloneFinisher {
 
  private:
   void scan_volumes();
+  // Like find_clone_outcome(), but empty while a purge may yet give the members their space.
+  [[nodiscard]] std::optional<Status> find_final_outcome(const pb::VolumeRecord& volume) const;
 
   ZoneState& zone_;
   ConfigManager& configs_;
+  const VolumePurger& purger_;
+  mutable std::map<VolumeId, VolumePurger::Refusal> refusals_;
   VolumeId last_scanned_id_;
   Timer timer_;
 };

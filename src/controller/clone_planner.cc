@@ -120,7 +120,13 @@ void ClonePlanner::advance_origin(Origin& origin) {
     return finish_first_waiter(
         origin, make_clone_retry_error("the snapshot is degraded: retry once it has two copies"));
   }
-  if (needs_new_holders(origin, holders)) return request_new_holders(origin, holders);
+  // Purges have made the room on the holders that a plan names, unless one has lost the snapshot.
+  std::vector<NodeId>& planned_ids = origin.waiters.front().growth.allowed_node_ids;
+  std::erase_if(planned_ids,
+                [&](NodeId id) { return std::ranges::count(holders, id, &Holder::node_id) == 0; });
+  if (planned_ids.size() < 2) planned_ids.clear();
+  if (planned_ids.empty() && needs_new_holders(origin, holders))
+    return request_new_holders(origin, holders);
   place_first_waiter(origin, holders);
 }
 
@@ -265,14 +271,15 @@ void ClonePlanner::request_new_holders(Origin& origin, const std::vector<Holder>
 void ClonePlanner::place_first_waiter(Origin& origin, const std::vector<Holder>& holders) {
   const Time now = runtime_.get_time();
   const std::optional<Time> fetch_start = find_fetch_start(origin);
-  const bool is_last_attempt = !fetch_start && now < origin.next_spread_at;
+  const Waiter& waiter = origin.waiters.front();
+  const bool is_planned = !waiter.growth.allowed_node_ids.empty();
+  const bool is_last_attempt = is_planned || (!fetch_start && now < origin.next_spread_at);
   const std::uint64_t limit_factor =
       1 + (now - fetch_start.value_or(now)) / kCloneLimitRenewalInterval;
-  const Waiter& waiter = origin.waiters.front();
   pb::PlacementRequest request = space_.make_request(*waiter.clone, waiter.growth);
   if (!is_last_attempt) request.set_is_space_settled(true);
   for (const Holder& holder : holders) {
-    if (is_last_attempt || holder.clone_count < holder.clone_limit * limit_factor)
+    if (!is_planned && (is_last_attempt || holder.clone_count < holder.clone_limit * limit_factor))
       request.mutable_place_volume()->add_allowed_node_ids(holder.node_id);
   }
   const auto wait_for_holders = [this, &origin] {
@@ -325,11 +332,20 @@ bool ClonePlanner::has_source_snapshot(const Origin& origin) const {
 }
 
 std::uint64_t ClonePlanner::estimate_staged_bytes(const Origin& origin) const {
+  // No report has one snapshot's size, and a trim or a revert can leave the head with less. What
+  // all snapshots hold is an upper bound, but it leaves out what they read from an origin.
+  std::uint64_t data_bytes = zone_.activity.find_stored_bytes(origin.source_id).value_or(0);
+  if (const pb::VolumeRecord* source = zone_.volumes.find(origin.source_id)) {
+    if (source->has_origin()) {
+      data_bytes += zone_.snapshot_usages.get_pinned_bytes(origin.source_id,
+                                                           NodeId(source->primary_node_id()));
+    }
+    data_bytes = std::max(data_bytes, zone_.snapshot_usages.get_pair_usage(*source).held_bytes());
+  }
   // An unreserved replica keeps only its room in the store's manifest.
   return (zone_.feature_level >= FeatureLevel::kLevel3 ? std::min(origin.size_bytes, kMiB)
                                                        : origin.size_bytes) +
-         std::min(origin.size_bytes,
-                  zone_.activity.find_stored_bytes(origin.source_id).value_or(0));
+         std::min(origin.size_bytes, data_bytes);
 }
 
 std::vector<ClonePlanner::Holder> ClonePlanner::list_holders(const Origin& origin) const {

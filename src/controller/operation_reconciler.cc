@@ -17,8 +17,6 @@ using Operation = pb::VolumeOperation;
 
 constexpr Duration kOperationScanInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMaxScannedOperationCount = 500;
-// Longer than the interval at which a member retries an allocation.
-constexpr Duration kGrowthRetryTime = std::chrono::milliseconds(1500);
 
 std::array<NodeId, 2> list_member_ids(const pb::VolumeRecord& record) {
   return {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())};
@@ -161,21 +159,11 @@ bool OperationReconciler::is_promotion_confirmed(const Confirmation& confirmatio
           std::ranges::any_of(former_ids, [this](NodeId id) { return zone_.has_stopped(id); }));
 }
 
-// A disk's other shards may not have deleted the replicas that were purged for this resize, and the
-// member then retries its allocation only after a delay. Later purges do not extend the wait.
 bool OperationReconciler::is_refusal_final(const Confirmation& confirmation,
                                            const Operation& resize) {
-  const Time now = runtime_.get_time();
-  ResizeRefusal& refusal = resize_refusals_[VolumeId(confirmation.record.volume_id())];
-  const bool is_first = refusal.operation_number != resize.number();
-  if (is_first) refusal = {resize.number(), now, purger_.get_settling_time() + kGrowthRetryTime};
-  for (const NodeId id : confirmation.undersized_node_ids) {
-    if (zone_.nodes.get_node(id).record.description().pool_node_ids_size() > 1 &&
-        (is_first || !purger_.has_applied_purges(id, refusal.first_refused_at))) {
-      refusal.final_at = std::max(refusal.final_at, now + kGrowthRetryTime);
-    }
-  }
-  return now >= refusal.final_at;
+  ResizeRefusal& entry = resize_refusals_[VolumeId(confirmation.record.volume_id())];
+  if (entry.operation_number != resize.number()) entry = {resize.number(), {}};
+  return purger_.is_refusal_final(entry.refusal, confirmation.undersized_node_ids);
 }
 
 void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {

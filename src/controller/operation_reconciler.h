@@ -46,8 +46,7 @@ class OperationReconciler {
   };
   struct ResizeRefusal {
     std::optional<std::uint64_t> operation_number;
-    Time first_refused_at;
-    Time final_at;
+    VolumePurger::Refusal refusal;
   };
   struct Waiter {
     explicit Waiter(Runtime& runtime) : timer(runtime) {}

@@ -1,5 +1,7 @@
 #include "controller/purge_selector.h"
 
+#include <span>
+
 #include "controller/kept_copies.h"
 #include "controller/segment_rules.h"
 #include "controller/space_ledger.h"
@@ -61,6 +63,9 @@ void PurgeSelector::set_free_bytes(Disk& disk, std::uint64_t byte_count) {
 
 void PurgeSelector::set_volume(const pb::VolumeRecord& volume) {
   tenant_ = volume.tenant();
+  if (std::exchange(max_replica_bytes_, 0) > 0) {
+    for (Disk& disk : disks_) disk.new_pair_bytes = 0;
+  }
   spread_servers_.clear();
   deleted_spread_volumes_.clear();
   const std::string& group = volume.placement_rules().spread_group();
@@ -123,9 +128,11 @@ void PurgeSelector::limit_free_space(const pb::RecoveryStatus& status, bool coun
 bool PurgeSelector::add_replicas(int count, std::uint64_t size_bytes,
                                  std::set<std::string_view> used_racks) {
   member_ids_.clear();
+  max_replica_bytes_ = std::max(max_replica_bytes_, size_bytes);
   for (int index = 0; index < count; ++index) {
-    const Disk* disk = add_replica(size_bytes, used_racks, [](NodeId) { return true; });
+    Disk* disk = add_replica(size_bytes, used_racks, [](NodeId) { return true; });
     if (disk == nullptr) return false;
+    disk->new_pair_bytes += size_bytes;
     if (index < 2) std::ranges::copy(disk->node_ids, std::back_inserter(member_ids_));
   }
   return true;
@@ -164,20 +171,73 @@ bool PurgeSelector::add_clone(int replica_count, std::uint64_t size_bytes,
                                  absl::FunctionRef<bool(NodeId)> is_allowed) {
     PurgeSelector trial = *this;
     std::set<std::string_view> used_racks;
+    std::vector<NodeId> member_ids;
     for (int index = 0; index < 2; ++index) {
-      if (trial.add_replica(member_bytes, used_racks, is_allowed) == nullptr) return false;
+      Disk* disk = trial.add_replica(member_bytes, used_racks, is_allowed);
+      if (disk == nullptr) return false;
+      disk->new_pair_bytes += member_bytes;
+      std::ranges::copy(disk->node_ids, std::back_inserter(member_ids));
     }
     if (!trial.add_replicas(replica_count - 2, size_bytes, used_racks)) return false;
     *this = std::move(trial);
+    member_ids_ = std::move(member_ids);
     return true;
   };
-  return try_selection(size_bytes, [&](NodeId id) { return holder_ids.contains(id); }) ||
-         try_selection(size_bytes + origin_bytes, [](NodeId) { return true; });
+  max_replica_bytes_ = std::max(max_replica_bytes_, size_bytes + origin_bytes);
+  if (try_selection(size_bytes, [&](NodeId id) { return holder_ids.contains(id); })) return true;
+  const bool fits = try_selection(size_bytes + origin_bytes, [](NodeId) { return true; });
+  member_ids_.clear();
+  return fits;
+}
+
+// A slot is the room for the largest replica, and a pair takes at most one in each rack. A pair is
+// refused only if the earlier ones have filled all racks but `replica_count - 1`. That takes the
+// fewest pairs if the remaining racks are those with the most slots.
+bool PurgeSelector::fit_any_layout(std::uint64_t pair_count, std::size_t replica_count) {
+  struct Rack {
+    std::uint64_t slot_count = 0;
+    Disk* expandable_disk = nullptr;  // Purges can give it another slot.
+  };
+  const auto count_slots = [&](const Disk& disk, std::uint64_t freed_bytes) {
+    return (disk.free_bytes + disk.new_pair_bytes + freed_bytes) / max_replica_bytes_;
+  };
+  while (true) {
+    std::map<std::string_view, Rack> racks_by_name;
+    for (Disk& disk : disks_) {
+      if (!is_target(disk, {}) || deleted_spread_volumes_.contains(disk.server_name)) continue;
+      Rack& rack = racks_by_name[disk.rack];
+      rack.slot_count += count_slots(disk, 0);
+      if (count_slots(disk, disk.purgeable_bytes) > count_slots(disk, 0))
+        rack.expandable_disk = &disk;
+    }
+    if (racks_by_name.size() < replica_count) return false;
+    std::vector<Rack> racks;
+    for (const auto& [name, rack] : racks_by_name) racks.push_back(rack);
+    std::ranges::stable_sort(racks, std::greater(), [](const Rack& rack) {
+      return std::pair(rack.slot_count, rack.expandable_disk == nullptr);
+    });
+    std::uint64_t slot_count = 0;
+    Disk* disk = nullptr;
+    for (const Rack& rack : std::span(racks).subspan(replica_count - 1)) {
+      slot_count += rack.slot_count;
+      if (rack.slot_count >= pair_count || slot_count > (pair_count - 1) * replica_count)
+        return true;
+      if (disk == nullptr) disk = rack.expandable_disk;
+    }
+    if (disk == nullptr ||
+        !select_on_disk(*disk,
+                        (count_slots(*disk, 0) + 1) * max_replica_bytes_ - disk->new_pair_bytes)) {
+      return false;
+    }
+  }
 }
 
 // Placement moves the mirror first.
-bool PurgeSelector::grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t added_bytes,
-                              std::uint64_t size_bytes) {
+bool PurgeSelector::grow_pair(VolumeId pair_id, std::array<NodeId, 2> node_ids,
+                              std::uint64_t added_bytes, std::uint64_t size_bytes) {
+  const std::uint64_t moved_bytes =
+      size_bytes + std::max(zone_->snapshot_usages.get_pinned_bytes(pair_id, node_ids[0]),
+                            zone_->snapshot_usages.get_pinned_bytes(pair_id, node_ids[1]));
   const std::array disks{find_disk(node_ids[1]), find_disk(node_ids[0])};
   if (disks[0] == nullptr || disks[1] == nullptr) return false;
   std::set<std::string_view> used_racks{disks[0]->rack, disks[1]->rack};
@@ -187,14 +247,14 @@ bool PurgeSelector::grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t adde
       continue;
     }
     used_racks.erase(disk->rack);
-    if (add_replica(size_bytes, used_racks, [](NodeId) { return true; }) == nullptr) return false;
+    if (add_replica(moved_bytes, used_racks, [](NodeId) { return true; }) == nullptr) return false;
   }
   return true;
 }
 
-const PurgeSelector::Disk* PurgeSelector::add_replica(std::uint64_t size_bytes,
-                                                      std::set<std::string_view>& used_racks,
-                                                      absl::FunctionRef<bool(NodeId)> is_allowed) {
+PurgeSelector::Disk* PurgeSelector::add_replica(std::uint64_t size_bytes,
+                                                std::set<std::string_view>& used_racks,
+                                                absl::FunctionRef<bool(NodeId)> is_allowed) {
   const auto get_rank = [&](const Disk& disk) {
     return std::pair(!deleted_spread_volumes_.contains(disk.server_name), disk.free_bytes);
   };

@@ -48,8 +48,11 @@ class PurgeSelector {
   // `origin_bytes` besides. A third replica is a standby, which needs no origin.
   bool add_clone(int replica_count, std::uint64_t size_bytes, const std::set<NodeId>& holder_ids,
                  std::uint64_t origin_bytes);
-  // To `size_bytes`. A member whose node cannot have the room moves to another.
-  bool grow_pair(std::array<NodeId, 2> node_ids, std::uint64_t added_bytes,
+  // After the volume's `pair_count` new pairs were added. Makes room for them on whichever disks
+  // placement chooses, one pair after another.
+  bool fit_any_layout(std::uint64_t pair_count, std::size_t replica_count);
+  // To `size_bytes`. A member whose node cannot have the room moves to another, with its snapshots.
+  bool grow_pair(VolumeId pair_id, std::array<NodeId, 2> node_ids, std::uint64_t added_bytes,
                  std::uint64_t size_bytes);
   // Makes the selection free this much on the node's disk, whatever that has free already.
   bool release_bytes(NodeId node_id, std::uint64_t byte_count);
@@ -60,7 +63,8 @@ class PurgeSelector {
   // Leaves `share` of the zone's capacity free, and `demand_bytes` besides.
   bool keep_reserve(double share, std::uint64_t demand_bytes);
 
-  // The nodes of the two disks that the last add_replicas() has chosen first.
+  // The nodes of the two disks that the last add_replicas() has chosen first. After
+  // add_clone(), those of its members, or none if they have to fetch the origin.
   [[nodiscard]] const std::vector<NodeId>& get_member_ids() const { return member_ids_; }
   [[nodiscard]] const std::set<VolumeId>& get_selected_ids() const { return selected_ids_; }
 
@@ -78,6 +82,7 @@ class PurgeSelector {
     std::uint64_t shared_bytes = 0;      // Of those, what is freed only by the last purge.
     std::size_t deleted_pair_count = 0;  // That are not selected.
     std::uint64_t purged_bytes = 0;      // By the selection.
+    std::uint64_t new_pair_bytes = 0;    // Taken by the new pairs of the current volume.
   };
 
   using Release = std::pair<Disk*, std::uint64_t>;  // The bytes that a purge frees on a disk.
@@ -93,8 +98,8 @@ class PurgeSelector {
   Disk* find_disk(NodeId node_id);
   void set_free_bytes(Disk& disk, std::uint64_t byte_count);
   // Returns the chosen disk, or null.
-  const Disk* add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
-                          absl::FunctionRef<bool(NodeId)> is_allowed);
+  Disk* add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
+                    absl::FunctionRef<bool(NodeId)> is_allowed);
   bool grow_replica(Disk& disk, std::uint64_t added_bytes);
   bool select_on_disk(Disk& disk, std::uint64_t free_bytes);
   // Passes over the volumes that free nothing on a disk for which `is_lacking` holds.
@@ -122,6 +127,7 @@ class PurgeSelector {
   std::optional<std::set<VolumeId>> kept_ids_;  // list_volumes_with_kept_writes(), once needed.
   std::set<VolumeId> selected_ids_;
   std::vector<NodeId> member_ids_;
+  std::uint64_t max_replica_bytes_ = 0;  // Of the current volume's new pairs, with an origin.
 };
 
 }  // namespace bulkhead

@@ -26,7 +26,8 @@ SnapshotReconciler::SnapshotReconciler(Runtime& runtime, ZoneState& zone, NodeSe
       zone_(zone),
       configs_(configs),
       draw_secret_(std::move(draw_secret)),
-      reverts_(runtime, zone, configs, purger) {
+      reverts_(runtime, zone, configs, purger),
+      clones_(runtime, zone, configs, purger) {
   zone.snapshots.load_pairs(zone.volumes);
   // A node's plan accompanies the volume's config.
   zone.snapshots.set_observer(scope_.wrap([this, &nodes](NodeId node_id, VolumeId id) {

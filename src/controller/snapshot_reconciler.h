@@ -35,7 +35,7 @@ class SnapshotReconciler {
   std::function<std::string()> draw_secret_;
   RevertRetrier reverts_;
   SegmentSnapshotReconciler segmented_volumes_{runtime_, zone_, configs_, reverts_};
-  CloneFinisher clones_{runtime_, zone_, configs_};
+  CloneFinisher clones_;
   absl::btree_set<VolumeId> scheduled_ids_;
   CallbackScope scope_;
 };

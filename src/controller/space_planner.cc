@@ -129,7 +129,8 @@ void SpacePlanner::request_plan(const pb::VolumeRecord& volume, Duration timeout
         get_allocated_size(growth.size_bytes) - get_allocated_size(growth.previous_size_bytes);
     return growth.previous_size_bytes == 0
                ? selector.add_replicas(count, size)
-               : selector.grow_pair(growth.node_ids, size, get_allocated_size(growth.size_bytes));
+               : selector.grow_pair(growth.id, growth.node_ids, size,
+                                    get_allocated_size(growth.size_bytes));
   };
   request_plan(volume, {place_one, select_space}, timeout, std::move(on_done));
 }
@@ -167,7 +168,9 @@ void SpacePlanner::try_placement(RequestList::iterator request) {
   if (is_group_busy(*request)) return retry_placement(request);
   Plan pairs = list_growth(request->volume);
   // Placement chooses each pair's servers on its own, and so can miss the only way to fit all.
-  if (pairs.size() > 1 && runtime_.get_time() >= request->settles_at &&
+  // A clone follows the plan at once, because a fetch to another server could take the room.
+  if (pairs.size() > 1 &&
+      (request->strategy.is_clone || runtime_.get_time() >= request->settles_at) &&
       std::ranges::equal(request->selected_plan, pairs, covers_growth)) {
     pairs = request->selected_plan;
   }
@@ -266,13 +269,31 @@ std::optional<SpacePlanner::Plan> SpacePlanner::select_space(PurgeSelector& sele
   Plan plan = list_growth(request.volume);
   for (Growth& growth : plan) {
     if (!request.strategy.select_space(trial, growth)) return std::nullopt;
-    if (is_new_pair(growth) && !request.strategy.is_clone)
-      growth.allowed_node_ids = trial.get_member_ids();
+    if (is_new_pair(growth)) growth.allowed_node_ids = trial.get_member_ids();
     // Placement requires room for the growth of a reserved standby, but on no particular disk.
     if (!is_new_pair(growth) && count_reserved_replicas(request.volume) > 2)
       demand_bytes += growth.size_bytes - growth.previous_size_bytes;
   }
   if (!trial.keep_reserve(kRecoveryReserve, demand_bytes)) return std::nullopt;
+  // The plan cannot name the disk of a reserved standby, or of a member that fetches its origin.
+  // Placement could put those where another pair needs the room, so purges must allow any choice.
+  const int replica_count = count_reserved_replicas(request.volume);
+  const auto is_unbound = [&](const Growth& growth) {
+    return is_new_pair(growth) && (replica_count > 2 || growth.allowed_node_ids.empty());
+  };
+  const auto pair_count = std::ranges::count_if(plan, is_new_pair);
+  if (pair_count > 1 && std::ranges::any_of(plan, is_unbound)) {
+    const std::size_t selected_count = trial.get_selected_ids().size();
+    const bool needs_purges = selected_count > selector.get_selected_ids().size();
+    PurgeSelector extended = trial;
+    if (extended.fit_any_layout(pair_count, replica_count) &&
+        (needs_purges || extended.get_selected_ids().size() == selected_count)) {
+      trial = std::move(extended);
+      for (Growth& growth : plan) growth.allowed_node_ids.clear();
+    } else if (needs_purges) {
+      return std::nullopt;
+    }
+  }
   selector = std::move(trial);
   return plan;
 }

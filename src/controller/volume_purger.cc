@@ -25,6 +25,8 @@ constexpr std::uint64_t kWritePurgeDivisor = 100;
 constexpr Duration kRoomPollInterval = std::chrono::milliseconds(20);
 // The shards of a disk take two steps of their pool to learn of each other's deletions.
 constexpr Duration kPoolSettlingTime = std::chrono::milliseconds(200);
+// Longer than the interval at which a member retries an allocation.
+constexpr Duration kMemberRetryTime = std::chrono::milliseconds(1500);
 
 }  // namespace
 
@@ -63,6 +65,21 @@ bool VolumePurger::has_applied_purges(NodeId node_id, Time time) const {
   const NodeState* node = zone_.nodes.find(node_id);
   return node == nullptr ||
          std::ranges::all_of(list_pool_ids(node_id, node->record.description()), is_synchronized);
+}
+
+// A disk's other shards may not have deleted the replicas that were purged for the allocation, and
+// the member then retries it only after a delay. Later purges do not extend the wait.
+bool VolumePurger::is_refusal_final(Refusal& refusal, const std::vector<NodeId>& node_ids) const {
+  const Time now = runtime_.get_time();
+  const bool is_first = !refusal.first_refused_at;
+  if (is_first) refusal = {now, settles_at_ + kMemberRetryTime};
+  for (const NodeId id : node_ids) {
+    if (zone_.nodes.get_node(id).record.description().pool_node_ids_size() > 1 &&
+        (is_first || !has_applied_purges(id, *refusal.first_refused_at))) {
+      refusal.final_at = std::max(refusal.final_at, now + kMemberRetryTime);
+    }
+  }
+  return now >= refusal.final_at;
 }
 
 // A server that has not reported to a rebuild may know of an undelete.

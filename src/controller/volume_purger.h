@@ -15,6 +15,12 @@ class VolumePurger {
  public:
   static constexpr Duration kSpaceSettlingTime = 3 * kReportInterval;
 
+  // Members' continued refusal of one allocation.
+  struct Refusal {
+    std::optional<Time> first_refused_at;
+    Time final_at;
+  };
+
   VolumePurger(Runtime& runtime, Network& network, LeaderOptions placement, ZoneState& zone,
                NodeService& nodes, ConfigManager& configs);
 
@@ -30,6 +36,8 @@ class VolumePurger {
   // Whether each shard of the node's disk has stored the tombstones that were published until
   // `time`.
   [[nodiscard]] bool has_applied_purges(NodeId node_id, Time time) const;
+  // Call each time that `node_ids` still refuse. False while a purge may yet give them the space.
+  bool is_refusal_final(Refusal& refusal, const std::vector<NodeId>& node_ids) const;
   // Skips a volume that is restored meanwhile.
   void purge_volumes(const std::set<VolumeId>& ids, const char* reason, Callback on_done);
   // These purge only if that gives all members of the volume the space. They return whether purges

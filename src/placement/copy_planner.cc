@@ -393,6 +393,11 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
       return replica != nullptr &&
              node.keeps_snapshot_room(task.pair_id, replica->get_occupied_bytes());
     }
+    case MoveReason::kResize: {
+      const ReportedReplica* replica = replaced.find_replica(task.pair_id);
+      return replica == nullptr || replica->pinned_bytes == 0 ||
+             node.get_room_for(task.pair_id) >= task.size_bytes + replica->pinned_bytes;
+    }
     case MoveReason::kRequested:
       return node.server != replaced.server;
     default:

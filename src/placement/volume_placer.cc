@@ -239,7 +239,10 @@ const Node* VolumePlacer::find_member_to_move(const pb::ReserveGrowth& request) 
       return node.rack != members[1 - role]->rack && !affinity.shares_server(node) &&
              std::ranges::count(original_members, &node) == 0;
     });
-    if (target == free_index.end() || target->first < request.size_bytes()) return nullptr;
+    const ReportedReplica* replica = members[role]->find_replica(PairId(request.volume_id()));
+    const std::uint64_t pinned_bytes = replica != nullptr ? replica->pinned_bytes : 0;
+    if (target == free_index.end() || target->first < request.size_bytes() + pinned_bytes)
+      return nullptr;
     if (first_moved == nullptr) first_moved = members[role];
     members[role] = &zone_.get_node(target->second);
   }

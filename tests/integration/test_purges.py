@@ -253,6 +253,76 @@ def test_segments_that_fit_in_only_one_way_succeed_after_their_purges(start_clus
         "POST", VOLUMES, {"name": "db", "size_bytes": 192 * MIB, "segment_size_bytes": 64 * MIB})
 
 
+def test_resize_whose_snapshots_fit_on_no_server_purges_nothing(start_cluster):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="128MiB", shards=1)
+    api = RetryingApi.load(cluster.config_path)
+    disable_optional_copies(cluster)
+    with limit_placement(cluster, SERVERS[:2]):
+        handle = create_written_volume(cluster, "db", 40 * MIB)
+        cluster.create_volume("neighbor", 24 * MIB)
+    cluster.cli.run("snapshot", "create", "db@one")
+    write_range(handle, generate_data(40 * MIB, 1))
+    names = create_deleted_volumes(cluster, 1, 100 * MIB)
+    time.sleep(REPORT_SECONDS)
+    error = cluster.cli.run_failing("volume", "resize", "db", "--size", 100 * MIB)
+    assert list_deleted_names(cluster) == names
+    assert "is moving" not in str(error)
+    api.call("PATCH", f"{VOLUMES}/db", {"size_bytes": 72 * MIB})
+
+
+def test_clone_of_a_trimmed_source_that_cannot_fit_purges_nothing(start_cluster):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="128MiB", shards=1)
+    disable_optional_copies(cluster)
+    with limit_placement(cluster, SERVERS[2:]):
+        cluster.create_volume("live", 32 * MIB)
+        names = create_deleted_volumes(cluster, 1, 80 * MIB)
+    handle = create_written_volume(cluster, "source", 56 * MIB)
+    cluster.cli.run("snapshot", "create", "source@one")
+    for offset in range(0, 56 * MIB, MIB):
+        assert poll_command(handle, handle.aio_trim(MIB, offset), 10)
+    time.sleep(4 * REPORT_SECONDS)  # The stored bytes are reported less often than the space.
+    clone = {"name": "clone", "size_bytes": 56 * MIB,
+             "source": {"volume_id": cluster.get_volume("source")["id"], "snapshot": "one"}}
+    status = RetryingApi.load(cluster.config_path).send("POST", VOLUMES, clone).status
+    assert (status, list_deleted_names(cluster)) == (507, names)
+
+
+def test_segments_with_reserved_standbys_purge_only_if_any_layout_fits(start_cluster):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="256MiB")
+    api = RetryingApi.load(cluster.config_path)
+    disable_optional_copies(cluster)
+    for index, pair in enumerate(itertools.combinations(SERVERS[1:], 2)):
+        with limit_placement(cluster, list(pair)):
+            cluster.create_volume(f"live-{index}", 40 * MIB)
+            cluster.create_volume(f"deleted-{index}", 60 * MIB)
+    for index in range(3):
+        cluster.cli.run("volume", "delete", f"deleted-{index}")
+    time.sleep(REPORT_SECONDS)
+    volume = {"name": "db", "segment_size_bytes": 64 * MIB, "standby": "reserved"}
+    # Three segments fit only if each of them has a replica on the first server.
+    assert api.send("POST", VOLUMES, {**volume, "size_bytes": 192 * MIB}).status == 507
+    assert len(list_deleted_names(cluster)) == 3
+    api.call("POST", VOLUMES, {**volume, "size_bytes": 128 * MIB})
+
+
+@pytest.mark.parametrize("needs_fetch", [False, True])
+def test_clone_with_segments_succeeds_after_its_purges(start_cluster, needs_fetch):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="512MiB")
+    api = RetryingApi.load(cluster.config_path)
+    disable_optional_copies(cluster)
+    with limit_placement(cluster, SERVERS[:2]):
+        source = api.call("POST", VOLUMES, {"name": "source", "size_bytes": 192 * MIB,
+                                            "segment_size_bytes": 64 * MIB})
+        cluster.create_volume("near", 280 * MIB)
+    with limit_placement(cluster, SERVERS[2:]):
+        cluster.create_volume("far", 460 * MIB)
+    cluster.cli.run("snapshot", "create", "source@one")
+    cluster.cli.run("volume", "delete", "far" if needs_fetch else "near")
+    time.sleep(REPORT_SECONDS)
+    api.call("POST", VOLUMES, {"name": "clone", "size_bytes": 192 * MIB,
+                               "source": {"volume_id": source["id"], "snapshot": "one"}})
+
+
 def test_concurrent_creates_of_a_spread_group_purge_only_for_the_one_that_fits(start_cluster):
     cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB")
     api = RetryingApi.load(cluster.config_path)

@@ -41,6 +41,26 @@ TEST_F(CloneFinisherTest, FailedCloneLeavesNoVolume) {
   EXPECT_EQ(find_clone(), StatusCode::kNotFound);
 }
 
+TEST_F(CloneFinisherTest, CloneWaitsUntilOtherShardsHaveAppliedTheirPurges) {
+  FakeNode& shard = get_node(NodeId(3));
+  for (FakeNode* node : {&get_node(NodeId(2)), &shard}) {
+    for (const std::uint64_t node_id : {2, 3}) node->description.add_pool_node_ids(node_id);
+    node->reconnect();
+  }
+  world_.run_for(1s);
+  start_clone(20s);
+  call_for_volume("create_volume {name: 'old' size_bytes: 2097152 segment_size_bytes: 1048576}");
+  shard.flush_time = 6s;
+  start_call("volume {name: 'old'} delete_volume {}");
+  world_.run_for(100ms);
+  make_replicas_unusable();
+  world_.run_for(4500ms);
+  for (const std::uint64_t node_id : {1, 2})
+    get_report(node_id, id_).set_origin_cut_id(source_id_ + 1);
+  EXPECT_TRUE(wait_for_reply(reply_).ok());
+  EXPECT_EQ(find_clone(), StatusCode::kOk);
+}
+
 TEST_F(CloneFinisherTest, NewLeaderPurgesAFailedCloneThatNobodyWaitsFor) {
   start_clone(1s);
   replace_leader();
