@@ -224,9 +224,8 @@ bool PurgeSelector::fit_any_layout(std::uint64_t pair_count, std::size_t replica
         return true;
       if (disk == nullptr) disk = rack.expandable_disk;
     }
-    if (disk == nullptr ||
-        !select_on_disk(*disk,
-                        (count_slots(*disk, 0) + 1) * max_replica_bytes_ - disk->new_pair_bytes)) {
+    if (disk == nullptr || !select_on_disk(*disk, (count_slots(*disk, 0) + 1) * max_replica_bytes_ -
+                                                      disk->new_pair_bytes)) {
       return false;
     }
   }
