@@ -9,6 +9,7 @@
 #include "client/controller_addresses.h"
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
+#include "protocol/client_config.h"
 #include "protocol/volume_operation.h"
 #include "protocol/wait_cause.h"
 
@@ -30,6 +31,7 @@ constexpr Duration kRefusedAccessInterval = std::chrono::seconds(30);
 // A primary orders claims only for a few seconds.
 constexpr Duration kMaxClaimAge = std::chrono::seconds(1);
 constexpr Duration kMigrationCheckInterval = std::chrono::milliseconds(250);
+constexpr Duration kIdleQueryTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -169,21 +171,25 @@ void VolumeSession::raise_size(std::uint64_t size) {
 }
 
 // The request also tells a new primary that no write is outstanding, and the session follows the
-// pair's moves. On an unavailable volume the request would count as a stall.
+// pair's moves. On an unavailable volume the request would count as a stall. If no controller
+// answers, the last known primary gets only an Open, which a migration's peer may be waiting for.
 void VolumeSession::restore_if_idle() {
   is_restored_when_idle_ = true;
-  if (!end_status_.ok() || !queue_.is_empty() || idle_query_ != nullptr ||
-      attachment_.controllers.empty()) {
-    return;
-  }
+  if (!end_status_.ok() || !queue_.is_empty() || attachment_.controllers.empty()) return;
   if (primary_ != nullptr && primary_->get_state() == State::kOpen) {
     // A session to a silent primary stays open, while the next primary holds other clients' reads.
     if (!is_settled()) primary_->check_liveness();
     return;
   }
+  idle_query_timer_.start(kIdleQueryTimeout, [this] {
+    needs_idle_session_ = true;
+    advance();
+  });
+  if (idle_query_ != nullptr) return;
   idle_query_ = make_query();
   idle_query_->on_done = [this](const Result<pb::VolumeConfig>& config) {
     const bool is_available = std::exchange(idle_query_, nullptr)->is_volume_available;
+    if (config.ok()) idle_query_timer_.stop();
     apply_location(config);
     if (is_available && end_status_.ok() && queue_.is_empty()) push_probe([](const Status&) {});
     advance();
@@ -282,6 +288,18 @@ void VolumeSession::withdraw_held_writes() {
                   !attachment_.config.attachment().peer().is_source());
 }
 
+// Call before a session opens. The primary may have taken this client for an idle one of release
+// 0.2.0, and let the migration's peer read. Without a writer number, none of the writes has
+// applied.
+void VolumeSession::withdraw_unannounced_writes(const pb::VolumeConfig& config) {
+  if (writer_number_ != 0 || !queue_.has_write() || !may_have_legacy_holder(config) ||
+      config.attachment().is_read_only()) {
+    return;
+  }
+  if (handlers_.on_barrier_check) handlers_.on_barrier_check();
+  if (queue_.has_barrier()) withdraw_writes(/*is_repeatable=*/true);
+}
+
 void VolumeSession::withdraw_writes(bool is_repeatable) {
   queue_.withdraw_writes();
   withdrawal_timer_.start(Duration::zero(), [this, is_repeatable] {
@@ -338,7 +356,8 @@ void VolumeSession::advance_primary() {
       primary_->get_state() == State::kOpen) {
     primary_->pass_barrier_check(*std::exchange(barrier_check_number_, std::nullopt));
   }
-  if (queue_.is_empty()) {
+  if (primary_ != nullptr && primary_->get_state() == State::kOpen) needs_idle_session_ = false;
+  if (queue_.is_empty() && !needs_idle_session_) {
     if (primary_ != nullptr) primary_->set_waiting(false);
     return;
   }
@@ -603,7 +622,7 @@ void VolumeSession::handle_link_change(NodeLink& link) {
     route.mark_idle();
     if (&route == primary_.get()) {
       queue_.requeue_in_flight();
-      is_primary_refusing_ = false;
+      is_primary_refusing_ = needs_idle_session_ = false;
       const bool is_migrating = attachment_.config.attachment().has_peer();
       if ((is_restored_when_idle_ || is_migrating) && !is_settled()) restore_if_idle();
     }
@@ -647,7 +666,10 @@ void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buff
 void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerMessage& message) {
   const bool is_current = route.is_about_exchange(message);
   if (message.has_opened()) {
-    if (is_current && route.get_state() == State::kOpening) route.mark_open();
+    if (is_current && route.get_state() == State::kOpening) {
+      withdraw_unannounced_writes(message.opened().config());
+      if (route.is_about_exchange(message)) route.mark_open();
+    }
     add_controllers({message.opened().controllers().begin(), message.opened().controllers().end()});
     apply_config(message.opened().config());
   } else if (message.has_offered_writer_number() && is_current) {

@@ -89,6 +89,7 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   void handle_refusal(MemberRoute& route);
   void apply_config(const pb::VolumeConfig& config, bool is_from_controller = false);
   void restart_as_new_writer();
+  void withdraw_unannounced_writes(const pb::VolumeConfig& config);
   void withdraw_writes(bool is_repeatable);
   void request_write_access();
   void handle_write_access(const Result<pb::VolumeConfig>& config);
@@ -173,6 +174,8 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   bool has_announced_abandoned_writes_ = false;  // In the last Open.
   bool is_restored_when_idle_ = false;           // The owner calls restore_if_idle().
   std::shared_ptr<VolumeLocator::Query> idle_query_;
+  Timer idle_query_timer_{context_.runtime};
+  bool needs_idle_session_ = false;  // Until it is open, or the link fails.
 
   std::ptrdiff_t reported_request_count_ = 0;
 

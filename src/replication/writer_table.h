@@ -13,6 +13,7 @@ class WriterTable {
   struct LastClaim {
     std::uint64_t unix_nanoseconds = 0;  // See IoRequest.claim_unix_nanoseconds.
     Time reserved_at;
+    bool has_delayed_rival = false;  // An earlier claim has waited for the controller.
   };
 
   // Call after a change of the replica. It notes the attachment in which the number already exists.

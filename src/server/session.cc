@@ -19,6 +19,7 @@ constexpr std::uint64_t kMaxOutstandingBytes = 32 * kMiB;
 constexpr std::uint64_t kMaxClientWaitMicroseconds = std::uint64_t{1} << 36;
 constexpr Duration kLimitBurst = std::chrono::seconds(1);
 constexpr Duration kSuccessionRetryInterval = std::chrono::milliseconds(500);
+constexpr Duration kEarlySuccessionRetryInterval = std::chrono::seconds(4);
 // Within this time, a client whose claim has lost notices that in another segment.
 constexpr Duration kOvertakenClaimDelay = std::chrono::seconds(5);
 
@@ -296,6 +297,8 @@ bool Session::establish_writer(Replica& replica) {
   if (is_writer && !claim_.is_accepted()) {
     if (!prepare_succession(replica)) return false;
     claim_.reserve_number(context_.replicas, replica);
+  } else if (!claim_.is_accepted()) {
+    propose_early_succession(replica);
   }
   if (!context_.replicator.record_writer(replica, is_writer ? writer_id_ : 0)) return false;
   if (const std::optional<std::uint64_t> number = claim_.take_offer()) {
@@ -313,28 +316,49 @@ bool Session::prepare_succession(Replica& replica) {
   if (number == 0) return true;
   const Time now = context_.runtime.get_time();
   WriterTable::LastClaim& last_claim = context_.replicator.get_writers().get_last_claim(pair_id_);
-  const bool has_rival = claim_.has_rival(replica);
+  const bool is_unrecorded = is_succession_unrecorded(replica, number);
   // Without a common order, two clients that claim the segments at once would end each other.
-  const bool is_overtaken = has_rival && claim_unix_nanoseconds_.has_value() &&
-                            *claim_unix_nanoseconds_ < last_claim.unix_nanoseconds &&
-                            now < last_claim.reserved_at + kOvertakenClaimDelay;
-  const bool is_unrecorded =
-      has_rival && replica.get_config().min_witness_number() < number &&
-      context_.proofs.lease_source.get_feature_level() >= FeatureLevel::kLevel3;
+  const bool is_earlier = claim_.has_rival(replica) && claim_unix_nanoseconds_.has_value() &&
+                          *claim_unix_nanoseconds_ < last_claim.unix_nanoseconds;
+  // The later client's claims of other segments may have waited for the controller just as long.
+  if (is_earlier && std::exchange(last_claim.has_delayed_rival, is_unrecorded) && !is_unrecorded)
+    last_claim.reserved_at = now;
+  const bool is_overtaken = is_earlier && now < last_claim.reserved_at + kOvertakenClaimDelay;
   if (!is_overtaken && !is_unrecorded) {
     last_claim = {claim_unix_nanoseconds_.value_or(0), now};
     return true;
   }
   if (succession_timer_.is_pending()) return false;
   succession_timer_.start(kSuccessionRetryInterval, [this] { advance_if_current(); });
-  if (is_overtaken) return false;
+  if (!is_overtaken) propose_succession(replica, number);
+  return false;
+}
+
+// A restarted or new member does not know whether the last writer can still run. The controller is
+// asked before the client writes, so that a later outage does not delay that write. A writer that
+// does run keeps its number, and only ceases to be a witness.
+void Session::propose_early_succession(const Replica& replica) {
+  const std::uint64_t number = claim_.find_new_number(replica);
+  if (early_succession_timer_.is_pending() || !is_succession_unrecorded(replica, number) ||
+      context_.replicator.get_writers().get_lock_id(replica) != 0) {
+    return;
+  }
+  early_succession_timer_.start(kEarlySuccessionRetryInterval, [this] { advance_if_current(); });
+  propose_succession(replica, number);
+}
+
+bool Session::is_succession_unrecorded(const Replica& replica, std::uint64_t number) const {
+  return replica.get_config().min_witness_number() < number && claim_.has_rival(replica) &&
+         context_.proofs.lease_source.get_feature_level() >= FeatureLevel::kLevel3;
+}
+
+void Session::propose_succession(const Replica& replica, std::uint64_t number) {
   pb::Proposal proposal;
   proposal.set_kind(pb::Proposal::SUPERSEDE_WRITER);
   proposal.set_volume_id(pair_id_);
   proposal.set_epoch(replica.get_epoch());
   proposal.set_writer_number(number);
   context_.send_proposal(proposal);
-  return false;
 }
 
 Status Session::accept_writer_number(Replica& replica, std::uint64_t number) {
@@ -461,12 +485,20 @@ Status Session::pass_barrier_check(std::uint64_t number) {
   return {};
 }
 
+// An idle agent of release 0.2.0 opens no session, and takes no writer number. A later client in
+// its place withdraws its abandoned writes; see VolumeSession::withdraw_unannounced_writes().
+bool Session::needs_holder_session(const Replica& replica) const {
+  return !may_have_legacy_holder(replica.get_config()) ||
+         context_.replicator.get_writers().may_have_other_writer(replica, /*lock_id=*/0);
+}
+
 // A client without a writer_id shares its predecessor's, so a base read needs its own rule.
 bool Session::can_start_read(const Replica& replica, const Request& request) const {
   if (request.is_probe) return replica.contains(request.range);
   if (find_holder_) {
     Session* holder = find_holder_();
-    if (holder == nullptr || !holder->admit_peer_read(request)) return false;
+    if (holder != nullptr ? !holder->admit_peer_read(request) : needs_holder_session(replica))
+      return false;
   }
   return replica.contains(request.range) &&
          (!replica.may_lack_writes_of_others(writer_id_) || is_bug_injected("read_unsettled")) &&

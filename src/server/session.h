@@ -123,6 +123,10 @@ class Session {
   // Returns whether both members have recorded the client as the writer, and the client knows.
   bool establish_writer(Replica& replica);
   bool prepare_succession(Replica& replica);
+  void propose_early_succession(const Replica& replica);
+  [[nodiscard]] bool is_succession_unrecorded(const Replica& replica, std::uint64_t number) const;
+  void propose_succession(const Replica& replica, std::uint64_t number);
+  [[nodiscard]] bool needs_holder_session(const Replica& replica) const;
   void start_admitted_reads(Replica& replica, Time now);
   bool try_sequence_write(Replica& replica, Time now);
   void sort_oversized_writes(const Replica& replica);
@@ -155,6 +159,7 @@ class Session {
   bool has_submitted_write_ = false;                     // Or a base read.
   std::optional<std::uint64_t> claim_unix_nanoseconds_;  // Present if it has submitted a claim.
   Timer succession_timer_{context_.runtime};
+  Timer early_succession_timer_{context_.runtime};
   bool has_abandoned_writes_;
   bool supports_barrier_checks_;
   std::uint64_t sent_check_number_ = 0;

@@ -140,6 +140,21 @@ def test_one_of_two_clients_that_begin_at_once_keeps_writing(start_cluster):
     assert sorted(map(set, results), key=any) == [{False}, {True}]
 
 
+def test_one_of_two_clients_that_begin_during_a_controller_outage_keeps_writing(start_cluster):
+    cluster = start_cluster(agents=2, set="agent.name=host")
+    volumes = [create_segmented_volume(cluster, f"db{index}", 32 * MIB, MIB) for index in range(16)]
+    pairs = [list(map(connect_nbd, attach_on_both_agents(cluster, volume))) for volume in volumes]
+    controllers = [process.name for process in cluster.list_processes("controller")]
+    cluster.stop_processes(*controllers)
+    writes = [(handle, start_write(handle, b"data", 0)) for pair in pairs for handle in pair]
+    time.sleep(8)  # Longer than a primary holds a claim that began earlier.
+    cluster.start_processes(*controllers)
+    for handle, cookie in writes:
+        is_acknowledged(handle, cookie, 60)
+    for pair in pairs:
+        assert sorted(can_write(handle, 0) for handle in pair) == [False, True]
+
+
 def test_restarted_agent_writes_without_a_controller_and_beside_a_degraded_segment(cluster):
     cluster.cli.run("recovery", "pause", "--zone", "a")
     segments = create_segmented_volume(cluster, "db", 8 * MIB, MIB, "--standby", "off")["segments"]

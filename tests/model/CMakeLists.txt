@@ -45,6 +45,8 @@ add_model_controls(segments BUGS SKIP_UNCLAIMED_SEGMENTS SKIP_CLAIMED_SEGMENTS S
 
 add_model_test(barrier absent_source holds)
 add_model_controls(barrier BUGS READ_WITHOUT_SESSION REUSE_CHECK IGNORE_EXIT)
+add_model_test(barrier source_without_agent_id holds LACKS_AGENT_ID=1)
+add_model_controls(barrier MACROS LACKS_AGENT_ID=1 BUGS KEEP_UNANNOUNCED_WRITE)
 
 add_model_test(relay two_relays holds MAX_SYNC_COUNT=5)
 add_model_test(relay witness fails WITNESS=1)

@@ -3,9 +3,10 @@
 import nbd
 import pytest
 
-from harness import connect_nbd, poll_command, read_range
+from harness import connect_nbd, poll_command, read_range, write_range
 from harness.known_issue import check_promise, mark_known_issue
 from test_agent_upgrade import start_write
+from test_idle_sessions import attach_destination, kill_controllers, restart_servers
 from test_live_migration import Migration
 from test_mixed_pairs import (  # noqa: F401
     ReleasedCli, attach_again, create_volume_with_reader, pytestmark, released_cluster,
@@ -62,3 +63,33 @@ def test_destination_reads_after_the_abandoned_writes_of_an_old_source(start_clu
     assert is_complete or poll_command(destination, cookie, 60)
     final_data = read_range(migration.source, 4096, offset)
     check_promise(buffer.to_bytearray() == final_data, "the block changed without a new write")
+
+
+@mark_known_issue("An agent of 0.3.0 states no lock id, so its predecessor may still run")
+def test_restarted_old_agent_writes_without_a_controller(cluster):
+    start_arguments = ("dev", "start", "--dir", cluster.directory, "agent-1")
+    cluster.stop_processes("agent-1")
+    PreviousCli(cluster.config_path).run(*start_arguments)
+    cluster.create_volume("data")
+    uri = cluster.attach_volume("data")
+    write_range(connect_nbd(uri), b"first")
+    kill_controllers(cluster)
+    cluster.kill_processes("agent-1")
+    PreviousCli(cluster.config_path).run(*start_arguments)
+    handle = connect_nbd(uri)
+    check_promise(poll_command(handle, start_write(handle, b"second", 0), 6), "no reply within 6 s")
+
+
+@mark_known_issue("A restarted primary cannot tell that a writer number is not the source's")
+def test_destination_reads_from_an_idle_old_source_that_followed_a_new_agent(start_cluster):
+    cluster = start_cluster(agents=2, servers_per_zone=2)
+    cluster.create_volume("data")
+    write_range(connect_nbd(cluster.attach_volume("data")), b"initial")
+    cluster.cli.run("volume", "detach", "data")
+    cluster.stop_processes("agent-1")
+    ReleasedCli(cluster.config_path).run("dev", "start", "--dir", cluster.directory, "agent-1")
+    cluster.attach_volume("data")
+    restart_servers(cluster)
+    destination = attach_destination(cluster)
+    cookie = destination.aio_pread(nbd.Buffer(7), 0)
+    check_promise(poll_command(destination, cookie, 6), "no reply within 6 s")
