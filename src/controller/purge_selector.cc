@@ -212,6 +212,7 @@ bool PurgeSelector::fit_any_layout(std::uint64_t pair_count, std::size_t replica
     }
     if (racks_by_name.size() < replica_count) return false;
     std::vector<Rack> racks;
+    racks.reserve(racks_by_name.size());
     for (const auto& [name, rack] : racks_by_name) racks.push_back(rack);
     std::ranges::stable_sort(racks, std::greater(), [](const Rack& rack) {
       return std::pair(rack.slot_count, rack.expandable_disk == nullptr);
