@@ -8,7 +8,7 @@ valid token after the first caller's was revoked. It joined the running job, and
 **Fix.** A restore ends an equal job whose token is revoked or has expired, and resumes the work with its own token. The
 idempotency key passes to the new job.
 
-**A wrong guess.** The lead named `backup create`. A create that is uploading needs its token no more, and succeeded.
+**A wrong guess.** The report named `backup create`. A create that is uploading needs its token no more, and succeeded.
 
 **Cost.** None. A token that is revoked after the second call has joined still fails the job, and a further call resumes it.
 
