@@ -223,6 +223,26 @@ pb::VolumeConfig summarize_config(const pb::VolumeConfig& config) {
   return summary;
 }
 
+// A report is older than the records, so just after a cutover it counts the new member a second
+// time. It therefore fills at most what the records leave of the server's capacity.
+void add_unrecorded_bytes(const ZoneState& zone, pb::ZoneStatus& status) {
+  std::map<std::string, std::int64_t> free_bytes_by_server;
+  for (const pb::NodeStatus& entry : status.nodes()) {
+    free_bytes_by_server[entry.description().member().server_name()] +=
+        static_cast<std::int64_t>(entry.description().capacity_bytes() - entry.provisioned_bytes());
+  }
+  for (pb::NodeStatus& entry : *status.mutable_nodes()) {
+    const NodeId id(entry.description().member().node_id());
+    std::int64_t& free_bytes = free_bytes_by_server[entry.description().member().server_name()];
+    if (free_bytes <= 0 || !zone.nodes.find(id)->is_up()) continue;
+    const auto space = zone.snapshot_usages.get_node_spaces().get_node_space(id);
+    const std::uint64_t added_bytes =
+        std::min<std::uint64_t>(space.unrecorded_bytes.value_or(0), free_bytes);
+    free_bytes -= static_cast<std::int64_t>(added_bytes);
+    entry.set_provisioned_bytes(entry.provisioned_bytes() + added_bytes);
+  }
+}
+
 }  // namespace
 
 bool are_members_healthy(const ZoneState& zone, const pb::VolumeRecord& record) {
@@ -374,12 +394,11 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     entry.set_incarnation(node.record.start_incarnation());
     entry.set_primary_count(usage.primary_count);
     entry.set_mirror_count(usage.volume_ids.size() - usage.primary_count);
-    const auto space = zone.snapshot_usages.get_node_spaces().get_node_space(id);
-    entry.set_provisioned_bytes(usage.size_bytes +
-                                (node.is_up() ? space.unrecorded_bytes.value_or(0) : 0));
+    entry.set_provisioned_bytes(usage.size_bytes);
     entry.set_retention_reason(
         explain_retention(zone, node, status.unavailable_count(), snapshots));
   }
+  add_unrecorded_bytes(zone, status);
   if (zone.default_layout.segment_size_bytes() != 0)
     *status.mutable_default_layout() = zone.default_layout;
   merge_replaced_nodes(std::move(replaced_nodes), status);
