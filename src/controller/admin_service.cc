@@ -680,12 +680,22 @@ void AdminService::handle_kept_copy_call(const AdminCallPointer& call) {
                : std::optional(std::tuple(found->second.history_id(), found->second.cutover_epoch(),
                                           found->second.last_sequence()));
   };
-  nodes_.get_channel(*node_id).fence(id, [call, identify_copy, copy = identify_copy()](bool) {
-    if (identify_copy() != copy) {
-      return call->send_reply(pb::ControllerReply());
-    }
-    call->send_reply(absl::UnavailableError("the server has not confirmed the discard: retry"));
+  // The fence ends at once if the node has registered and has no lease yet.
+  nodes_.get_channel(*node_id).fence(id, [this, call, identify_copy, copy = identify_copy()](bool) {
+    wait_for_discard(call, [identify_copy, copy] { return identify_copy() != copy; });
   });
+}
+
+void AdminService::wait_for_discard(const AdminCallPointer& call,
+                                    const std::function<bool()>& is_discarded) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+  if (is_discarded()) return call->send_reply(pb::ControllerReply());
+  if (call->get_remaining_time() <= 4 * kPollInterval)
+    return call->send_reply(
+        absl::UnavailableError("the server has not confirmed the discard: retry"));
+  runtime_.schedule(kPollInterval, scope_.wrap([this, call, is_discarded] {
+    wait_for_discard(call, is_discarded);
+  }));
 }
 
 void AdminService::remove_server(const AdminCallPointer& call, bool is_known_to_run) {

@@ -64,6 +64,7 @@ class AdminService {
   // Takes one step, and then locates the volume again.
   void grant_write_access(const AdminCallPointer& call, const pb::VolumeRecord& current);
   void handle_kept_copy_call(const AdminCallPointer& call);
+  void wait_for_discard(const AdminCallPointer& call, const std::function<bool()>& is_discarded);
   // For a client that has seen a lost handover. Then locates the volume again.
   void raise_attachment_number(const AdminCallPointer& call, VolumeId id);
   [[nodiscard]] bool has_latest_attachment(const pb::VolumeRecord& record) const;

@@ -125,6 +125,18 @@ TEST_F(KeptCopiesTest, DiscardsACopyUnlessItMayBeTheLast) {
   EXPECT_EQ(get_code(kDiscard), StatusCode::kFailedPrecondition);
 }
 
+TEST_F(KeptCopiesTest, DiscardWaitsForAServerWithoutALease) {
+  keep_copy(NodeId(3), id_, 7);
+  FakeNode& node = get_node(NodeId(3));
+  etcd_.get_options().is_available = false;  // The controller then grants no lease.
+  world_.run_for(1500ms);
+  ASSERT_FALSE(node.has_lease());
+  Timer timer(node.process);
+  timer.start(100ms, [this] { etcd_.get_options().is_available = true; });
+  EXPECT_EQ(get_code(kDiscard), StatusCode::kOk);
+  EXPECT_TRUE(node.kept_copies.empty());
+}
+
 // A client would repeat the call after "unavailable", and so discard the older copy too.
 TEST_F(KeptCopiesTest, DiscardSucceedsIfTheServerThenListsAnOlderCopy) {
   keep_copy(NodeId(3), id_, 7);
