@@ -33,6 +33,9 @@ def test_writer_resumes_within_the_configured_budget_while_placement_is_down(sta
     assert time.monotonic() - started_at < 15, "the default timeout is 30 s"
 
     cluster.start_processes(*names)
+    # The calls above may have opened the API's circuit, which stays open until a probe is answered.
+    wait_until(lambda: cluster.cli.try_run("recovery", "status", "--zone", "a").returncode == 0,
+               "placement answers")
     wait_until(lambda: cluster.get_recovery_status()["reporting_node_count"] == 3,
                "the servers have returned to placement")
     # The controller has counted the copy, and saved all but its last second.
