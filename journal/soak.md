@@ -107,7 +107,7 @@ evacuated rather than taken as overloaded. They no longer count.
 3,124, 5,281, 7,587 and 10,131 after 2,508, 4,551, 6,951 and 9,450 logged events. A standby had none. The history holds 524,288 events, which the soak would reach after 16 hours.
 
 **Fix.** The product is right, and `event_log_test.cc` shows the bound. The check was wrong to expect a flat curve, so it now subtracts 96 bytes for each event that the controller is known
-to have held. Everything else, including the slack of the history's vectors, still counts against the 25%.
+to have held. Everything else, including the slack of the history's vectors, still counts against the 25%. That second run grew by 53% an hour, and by 9% after the subtraction.
 
 **Test.** `test_history_counts_only_the_events_until_the_controller_last_led`.
 
