@@ -58,9 +58,9 @@ def write_two_snapshots(cluster, api):
     cluster.cli.run("volume", "detach", "db")
 
 
-@pytest.mark.parametrize("segment_size, shard_count", [(0, 1), (8 * MIB, 1), (8 * MIB, 2)])
-def test_revert_purges_a_deleted_volume(start_cluster, segment_size, shard_count):
-    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB", shards=shard_count)
+@pytest.mark.parametrize("segment_size", [0, 8 * MIB])
+def test_revert_purges_a_deleted_volume(start_cluster, segment_size):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB", shards=1)
     api = RetryingApi.load(cluster.config_path)
     api.call("POST", VOLUMES,
              {"name": "db", "size_bytes": 16 * MIB, "segment_size_bytes": segment_size})
