@@ -42,6 +42,11 @@ Time read_clock() {
 }  // namespace
 
 struct EventLoop::State {
+  struct BackgroundWork {
+    Callback callback;
+    Time scheduled_at;
+  };
+
   void watch_mailbox() {
     ring->start_poll(mailbox->get_event().get(), POLLIN, [this](int, std::uint32_t) {
       watch_mailbox();
@@ -67,7 +72,7 @@ struct EventLoop::State {
     const Time deadline = now + std::clamp((now - std::min(now, iteration_start)) / 2,
                                            kMinBackgroundBudget, kMaxBackgroundBudget);
     do {
-      Callback callback = std::move(background.front());
+      Callback callback = std::move(background.front().callback);
       background.pop_front();
       if (urgent_background_count > 0) --urgent_background_count;
       callback();
@@ -124,7 +129,7 @@ struct EventLoop::State {
   TimerQueue timers;
   std::vector<Callback> flushes;
   std::vector<Callback> running_flushes;
-  std::deque<Callback> background;
+  std::deque<BackgroundWork> background;
   std::ptrdiff_t urgent_background_count = 0;  // They are at the front.
   BusyPollPolicy poll_policy{has_idle_processors};
   int disk_operation_count = 0;
@@ -219,9 +224,17 @@ void EventLoop::schedule_flush(Callback callback) {
 }
 
 void EventLoop::schedule_background(Callback callback, bool is_urgent) {
-  std::deque<Callback>& queue = state_->background;
-  queue.insert(queue.begin() + state_->urgent_background_count, std::move(callback));
+  auto& queue = state_->background;
+  queue.insert(queue.begin() + state_->urgent_background_count,
+               State::BackgroundWork{std::move(callback), read_clock()});
   if (is_urgent) ++state_->urgent_background_count;
+}
+
+// The work that is not urgent is ordered from the newest to the oldest.
+Duration EventLoop::get_background_delay() const {
+  const auto& queue = state_->background;
+  if (std::ssize(queue) == state_->urgent_background_count) return {};
+  return read_clock() - queue.back().scheduled_at;
 }
 
 absl::AnyInvocable<void(Callback)> EventLoop::create_poster() {

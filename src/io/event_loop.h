@@ -54,6 +54,8 @@ class EventLoop final : public Runtime {
   // queue would serve only peers that have already given up (journal/controller-scale.md).
   // Urgent work runs before all other.
   void schedule_background(Callback callback, bool is_urgent = false);
+  // How long the oldest background work that is not urgent has waited. Zero if there is none.
+  [[nodiscard]] Duration get_background_delay() const;
   // Returns a function that is like post(), but may outlive the loop and then does nothing.
   absl::AnyInvocable<void(Callback)> create_poster();
 

@@ -112,6 +112,9 @@ class Network {
   // Frames that reached this host within this time may not have been delivered yet, so it is no
   // evidence of a peer's silence.
   [[nodiscard]] virtual Duration get_receive_delay() const { return {}; }
+  // How long a step of an accepted connection's TLS handshake currently waits for this process. A
+  // peer that does not continue its handshake adds nothing.
+  [[nodiscard]] virtual Duration get_handshake_delay() const { return {}; }
 };
 
 }  // namespace bulkhead
