@@ -43,6 +43,8 @@ pb::SnapshotSummary summarize_snapshots(const pb::VolumeRecord& volume) {
 void fill_stored_config(const ZoneState& zone, const pb::VolumeRecord& record,
                         pb::VolumeConfig& config) {
   zone.nodes.fill_config(record, config);
+  config.set_is_unfinished_clone(record.clone_state() == pb::VolumeRecord::CLONE_UNFINISHED &&
+                                 get_segment_index(record) == 0);
   // A later segment does not list the snapshots that precede it.
   if (zone.feature_level >= FeatureLevel::kLevel3 && record.has_snapshots() &&
       !record.is_deleted() && get_segment_index(record) == 0) {
