@@ -7,4 +7,6 @@ A tester of the clients cut one of two API instances off from a zone. Commands t
 **Fix.** After a 502, 503 or 504, the next attempt and the next call use the next address. The delay and the retry budget are unchanged. A `pending` reply keeps
 the address, because that instance has reached the zone.
 
+**Cost.** None for a call that succeeds. When the zone itself is down, the retries are spread over all instances.
+
 **Test.** `test_retry_leaves_an_instance_that_cannot_reach_the_zone` in `test_api_client.py`.

@@ -10,4 +10,6 @@ in the middle of a copy answered that the copy was interrupted.
 **Fix.** `Store::compute_releasable_bytes()` follows the clones, and is the only source for evictable and purgeable bytes. The target asks the pool and evicts, and then answers
 `COPY_NO_SPACE`. A node repeats the creation of a missing replica every second.
 
+**Cost.** Placement sees less free space on a server with such copies. The time to follow the clones was not measured.
+
 **Tests.** `SpacePoolTest.ReleasableBytesLeaveOutWhatClonesPin`, `test_cached_copy_that_a_clone_pins_is_no_free_space`, and the test of a full target in `StandbySpaceTest`.

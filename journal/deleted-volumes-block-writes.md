@@ -11,4 +11,6 @@ more, because a purge takes up to 2 s to follow the last. A deleted volume that 
 
 **Rejected.** Purging a deleted volume whose re-mirror has no space. A reboot in a full zone would then purge volumes that the server brings back a minute later.
 
+**Cost.** A waiting write, a re-mirror or a drain can end a deleted volume's retention early, and a write can purge up to 1% of a shard more than it needs.
+
 **Tests.** `test_purges.py`: the tests of a waiting write, a re-mirror and a drain.

@@ -5,3 +5,5 @@ A developer found this by reading. A server lists one copy of a volume at a time
 copy too if it had the same sequence number. The controller now confirms as soon as the listed copy is another one.
 
 `KeptCopiesTest.DiscardSucceedsIfTheServerThenListsAnOlderCopy` failed before the fix.
+
+**Cost.** None.

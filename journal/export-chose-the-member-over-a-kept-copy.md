@@ -12,3 +12,5 @@ history, because a recovery from a stopped server's disk needs that one.
 Two copies with the same sequence number on two shards of one server cannot be told apart that way.
 
 The test is `test_kept_copy_beside_a_member_on_another_shard_is_exported`.
+
+**Cost.** An export from a disk with copies of two histories now needs `--epoch` and `--last-sequence`.

@@ -14,4 +14,6 @@ all of its data.
 
 **Limits.** The reports are up to 500 ms old. For a server of an earlier release, only `placement`'s figures are there, and only 1.5 s after the last purge.
 
+**Cost.** Heartbeats carry the space reports. Their size was not measured.
+
 **Tests.** `test_purges.py`: the tests of pinned bytes, of a clone's source and of a spread group.

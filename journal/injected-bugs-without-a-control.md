@@ -19,3 +19,5 @@
 **Fix.** Each of the seven already failed an existing unit test, so `tests/unit/CMakeLists.txt` runs that test with the bug and expects its failure. That takes under a
 second in all. `test_injected_bugs.py` fails for a bug without a control, and for a control that names no bug. It reads the sources, so any
 string in a unit test counts as a control. `keep_budget` only modifies `naive_recovery`, and has none.
+
+**Cost.** None in the product.

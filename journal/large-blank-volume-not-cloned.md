@@ -10,4 +10,6 @@
 
 **A bug in the first fix.** The store let any replica with snapshots and a blank head give up its reservation. The simulator found in one of 2,500 seeds that a former member which becomes a standby looks the same, and its first copied block then aborted the server. A staged origin is now told apart by the sequence number 0 of its snapshot.
 
+**Cost.** The fix needs feature level 3.
+
 **Tests.** `UnreservedReplicaTest.OnlyAnOriginIsUnreservedWithASnapshot`, and `test_large_blank_volume_is_cloned_onto_empty_servers` in `test_snapshot_refusals.py`.

@@ -6,4 +6,6 @@ A tester of the clients wrote above the limit to two segments. A read got no rep
 
 **Fix.** The queue's three windows take turns. Sending in the order of arrival was rejected, because a read would wait behind the whole backlog of writes.
 
+**Cost.** Under a limit, waiting reads now take turns that writes had.
+
 **Test.** `IoQueueTest.ReadDoesNotWaitForAllQueuedWrites`.

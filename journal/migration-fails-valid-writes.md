@@ -11,6 +11,8 @@ Testers of the clients and of leads from the code found three cases.
 For the first, keeping all held writes was rejected: the departed client's write would cause the handover, and change a block that the
 source had read in the meantime. A write that was held across an upgrade of the agent still fails in that case, because its connection has no payload to submit.
 
+**Cost.** `volume hand-back` can make one more call to the agent.
+
 **Tests.** `test_exit_of_a_client_fails_no_other_write_that_waits_for_the_handover` and
 `test_hand_back_reaches_a_renamed_source_that_has_missed_the_handover` in `test_live_migration.py`, and
 `BlockClientTest.RefusalOfTheWriteAccessFromBeforeAHandBackDelaysNoWrite`.

@@ -11,4 +11,6 @@ is the same one, any write on the peer is its own, and it is served. Agents are 
 **What remains.** Reads still wait for an agent of a later release that has not written, for an attachment that began after the last pairing, and after a restart of the survivor. In the first
 two cases, the dead primary may hold an unanswered write of an earlier client.
 
+**Cost.** None.
+
 **Test.** `test_mixed_pairs.py`.

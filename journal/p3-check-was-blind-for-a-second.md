@@ -25,6 +25,8 @@ What stays unchecked is the time between two reads. Around the changes of config
 the faulty device, which hands that server's primaries away, so it rarely hangs a primary. `failing_primary_disk` hands them back first. With the bug, three such episodes
 had 142 violations, and ten without it had none.
 
+**Cost.** None in the product. The check reads etcd throughout a run.
+
 **Tests.** `test_write_just_before_the_commit_of_a_replacement_is_a_violation`. In the record above, moving the acknowledgement to 0.300 s
 fails the new check and passes the loosened one. The injected bug does not separate the two: in its runs the hung primary stayed a member for more than a second after
 each such update, so the loosened check reported the same ones.

@@ -9,4 +9,6 @@
 **Fix.** The thresholds refer to the disk, and a write that passes them asks the pool. The pool keeps a mirror's grants on its shard. A revert waits for the pool instead of
 being refused, and so does the outcome of a clone.
 
+**Cost.** A revert or a clone that was refused now waits for the pool.
+
 **Tests.** `test_pinned_space.py`: the tests that take the space of other shards.

@@ -9,4 +9,6 @@
 **Fix.** The pool evicts in one order ([the last copy](pool-evicts-last-copy.md)). A standby's rows count as committed and evictable, so they follow that order too.
 A standby that has asked for its reservation ranks as a candidate for 5 s, and the pool evicts no candidate.
 
+**Cost.** Another request for the same space waits or is refused while the standby ranks as a candidate.
+
 **Tests.** `SpacePoolTest.RequestEvictsACacheBeforeAnotherShardsStandby`.

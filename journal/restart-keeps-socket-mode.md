@@ -9,4 +9,6 @@ created with.
 **Fix.** An adopted socket gets the directory's group and the mode 660 too. A first version also reset the mode to 600 in a directory without the
 set-group-ID bit, which would have undone an operator's own `chmod`.
 
+**Cost.** None.
+
 **Test.** `test_upgrade_opens_the_sockets_to_the_group_of_their_directory` in `test_agent_upgrade.py`.

@@ -11,4 +11,6 @@ which the default settings never do. One test of an unverified mirror had also b
 No bug of the product appeared. Some tests would have passed without stranding any write, and use the helper too.
 `LatePieceTest` keeps the injection and says so, because it measures a relay that never idles.
 
+**Cost.** None in the product.
+
 **Tests.** All of `server_test`. `UnverifiedReplicaTest.ClientDoesNotVerifyAMirrorAfterTheFailoverEither` is the inverted test.

@@ -10,4 +10,6 @@ A read that crosses such a multiple now counts twice against an IOPS limit.
 **Trims.** A trim reserved 1 KiB and queued one operation in each of up to 1,024 segments. It now reserves 1 KiB for each MiB of its range, up to 1 MiB, and
 the buffers for partial blocks. A volume therefore has at most 136 trims of 1 GiB in progress.
 
+**Cost.** The second request for a read that crosses a multiple of 1 MiB, and the bound on concurrent trims.
+
 **Tests.** `VolumeServerTest.NoPieceOfAReadCrossesAPossibleSegmentBoundary` and `VolumeServerTest.TrimReservesMemoryForEachSegmentThatItMayTouch`.

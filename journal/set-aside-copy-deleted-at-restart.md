@@ -13,3 +13,5 @@ their extents now return only once the deletion is durable.
 
 `ReplacedByCloneTest` fills the file system before each step and cuts the power. Without the fix, it lost the data in the two cases in which the clone
 was not durable. `InterruptedSetAsideTest` cuts a server's power at 20 moments after it has set a copy aside, and expects exactly one copy.
+
+**Cost.** On a full file system, a deleted replica with clones frees no space before its deletion is durable.

@@ -16,4 +16,6 @@ The fault `promotion` promotes a restarted member whose peer is late. That membe
 A frozen clock suspends nothing. The budget leaves out the frozen server for one term of a grant, and `two_primaries` ignores its lease from before the freeze.
 A frozen controller or placement service gets no exception.
 
+**Cost.** None in the product.
+
 **Test.** The simulator's seeds.

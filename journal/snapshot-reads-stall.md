@@ -10,5 +10,7 @@ would stop the other reads for its timeout.
 **New controller addresses.** The channel kept the addresses of its opening, so it waited for ever once the snapshot had moved too. It now
 learns addresses from attach calls and from a server's refusal, stores them, and logs a wait. Its queries share the client's retry budget.
 
+**Cost.** A snapshot's attachment can have a connection to both members.
+
 **Tests.** `BlockClientTest.BadBlockOfASnapshotHoldsUpNoOtherRead`, `BlockClientTest.SnapshotLearnsTheControllersAddressesFromAnAttachCall` and
 `BlockClientTest.SnapshotLearnsTheControllersAddressesFromAFormerMember`.

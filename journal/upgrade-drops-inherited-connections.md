@@ -13,5 +13,7 @@ one. The connections stay in both cases.
 **What remains.** If the predecessor saves no attachment and the file is damaged, the secret is lost. The agent logs an error and closes that
 volume's connections. Refusing to start was rejected, because it would stop all other volumes and leave no remedy.
 
+**Cost.** The state that an agent hands over also holds each attachment.
+
 **Tests.** `test_upgrade_keeps_the_connections_when_socket_directory_changes` and
 `test_upgrade_keeps_the_connections_of_a_damaged_attachment_file_and_rewrites_it` in `test_agent_upgrade.py`.
