@@ -315,7 +315,7 @@ void IoQueue::suspend_write(std::uint64_t request_id) {
 
 void IoQueue::resume_write(std::uint64_t request_id) {
   const auto found = in_flight_by_id_.find(request_id);
-  if (found == in_flight_by_id_.end() || !found->second->is_suspended) return;
+  if (found == in_flight_by_id_.end()) return;
   requeue_operation(found->second);
   in_flight_by_id_.erase(found);
 }

@@ -14,9 +14,9 @@ constexpr std::size_t kMaxSuspendedWriteCount = 4096;
 // The limits that data.proto states.
 constexpr std::size_t kMaxOutstandingCount = 1024;
 constexpr std::uint64_t kMaxOutstandingBytes = 32 * kMiB;
-// An idle volume saves up this much of its I/O limits.
 // Far above any real sum, and low enough that the totals cannot overflow.
 constexpr std::uint64_t kMaxClientWaitMicroseconds = std::uint64_t{1} << 36;
+// An idle volume saves up this much of its I/O limits.
 constexpr Duration kLimitBurst = std::chrono::seconds(1);
 constexpr Duration kSuccessionRetryInterval = std::chrono::milliseconds(500);
 constexpr Duration kEarlySuccessionRetryInterval = std::chrono::seconds(4);
@@ -134,8 +134,21 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
   if (replica.is_degraded() && request.is_write() && !get_writer_arrival(replica)) {
     context_.replicas.notify_change(pair_id_);
   }
-  throttled_requests_.push_back(std::move(request));
+  if (request.kind == pb::IoRequest::WRITE && std::erase(charged_ranges_, request.range) > 0) {
+    admit_request(replica, std::move(request), now);
+  } else {
+    throttled_requests_.push_back(std::move(request));
+  }
   start_requests(replica, now);
+  // It stays in the client's window, so no more writes than before can precede a read.
+  if (supports_suspension_ && !throttled_requests_.empty() &&
+      throttled_requests_.back().id == request_id) {
+    Request& waiting = throttled_requests_.back();
+    if (!waiting.data.empty() && !try_keep_payload(waiting)) {
+      waiting.is_suspended = true;
+      waiting.data = {};
+    }
+  }
   return {};
 }
 
@@ -146,17 +159,35 @@ void Session::admit_requests(Replica& replica, Time now) {
         delay > Duration::zero()) {
       return throttle_timer_.start(delay, [this] { advance_if_current(); });
     }
-    next.admitted_at = now;
-    has_submitted_write_ |=
-        next.is_write() || (next.is_base_read && next.kind == pb::IoRequest::READ);
-    if (next.is_write()) {
-      next.challenge = prover_.start_write(replica);
-      unsequenced_writes_.push_back(std::move(next));
+    if (next.is_suspended) {
+      resume_throttled_write(next, now);
     } else {
-      unstarted_reads_.push_back(std::move(next));
+      admit_request(replica, std::move(next), now);
     }
     throttled_requests_.pop_front();
   }
+}
+
+void Session::admit_request(Replica& replica, Request request, Time now) {
+  request.admitted_at = now;
+  has_submitted_write_ |=
+      request.is_write() || (request.is_base_read && request.kind == pb::IoRequest::READ);
+  if (request.is_write()) {
+    request.challenge = prover_.start_write(replica);
+    unsequenced_writes_.push_back(std::move(request));
+  } else {
+    unstarted_reads_.push_back(std::move(request));
+  }
+}
+
+// The I/O limits have been charged for it, so its repetition does not wait for them.
+void Session::resume_throttled_write(const Request& write, Time now) {
+  if (charged_ranges_.size() == kMaxOutstandingCount) charged_ranges_.pop_front();
+  charged_ranges_.push_back(write.range);
+  totals_->writes.wait += now - write.arrived_at;
+  totals_->throttled_wait += now - write.arrived_at;
+  remove_outstanding(write, now);
+  send_resumption(write);
 }
 
 void Session::start_admitted_reads(Replica& replica, Time now) {
@@ -414,15 +445,18 @@ void Session::suspend_stalled_writes() {
   const std::size_t count = std::min(unsequenced_writes_.size(), kMaxSuspendedWriteCount);
   for (std::size_t i = 0; i < count; ++i) {
     Request& write = unsequenced_writes_[i];
-    if (write.data.empty() || write.is_stalled || write.split_length > 0) continue;
-    if (write.get_transfer_size() > context_.free_stalled_bytes) {
+    if (!write.data.empty() && write.split_length == 0 && !try_keep_payload(write))
       suspend_write(write);
-      continue;
-    }
-    write.is_stalled = true;
-    stalled_bytes_ += write.get_transfer_size();
-    context_.free_stalled_bytes -= write.get_transfer_size();
   }
+}
+
+bool Session::try_keep_payload(Request& write) {
+  if (write.is_stalled) return true;
+  if (write.get_transfer_size() > context_.free_stalled_bytes) return false;
+  write.is_stalled = true;
+  stalled_bytes_ += write.get_transfer_size();
+  context_.free_stalled_bytes -= write.get_transfer_size();
+  return true;
 }
 
 void Session::suspend_write(Request& write) {

@@ -29,7 +29,8 @@ struct SessionContext {
   RoleProver::Context proofs;
   const std::vector<std::string>& controllers;
   ActivityReporter& activity;
-  // What the payloads of writes that wait for a mirror may still take. The others are suspended.
+  // What the payloads of writes that wait for a mirror or for I/O limits may still take. The
+  // clients send the others again.
   std::uint64_t free_stalled_bytes = 0;
   RequestStatistics reads;
   RequestStatistics writes;
@@ -93,8 +94,8 @@ class Session {
     // A large write may be sequenced in pieces. The request itself is the last one, and the earlier
     // ones, which cover `split_length` bytes, get no reply.
     bool is_piece = false;
-    bool is_suspended = false;  // See ServerMessage.write_suspended.
-    bool is_stalled = false;    // It has kept its payload while the replica was degraded.
+    bool is_suspended = false;  // Its payload is dropped. See ServerMessage.write_resumed.
+    bool is_stalled = false;    // Its payload counts in `stalled_bytes_`.
     std::uint64_t split_length = 0;
     // The write's own sequence number, or the last uncommitted write that a read may have seen.
     Sequence sequence;
@@ -120,6 +121,8 @@ class Session {
   void start_requests(Replica& replica, Time now);
   [[nodiscard]] std::optional<Time> find_oldest_arrival(const Replica& replica) const;
   void admit_requests(Replica& replica, Time now);
+  void admit_request(Replica& replica, Request request, Time now);
+  void resume_throttled_write(const Request& write, Time now);
   // Returns whether both members have recorded the client as the writer, and the client knows.
   bool establish_writer(Replica& replica);
   bool prepare_succession(Replica& replica);
@@ -133,6 +136,7 @@ class Session {
   void resume_pinning_writes(Replica& replica);
   void suspend_pinning_writes();
   void suspend_stalled_writes();
+  bool try_keep_payload(Request& write);
   void suspend_write(Request& write);
   void send_resumption(const Request& write);
   void remove_outstanding(const Request& request, Time now);
@@ -175,6 +179,7 @@ class Session {
   Sequence inherited_sequence_;  // The last write of the earlier sessions.
 
   std::deque<Request> throttled_requests_;
+  std::deque<ByteRange> charged_ranges_;  // Of the throttled writes that the client sends again.
   std::deque<Request> unstarted_reads_;
   std::deque<Request> unsequenced_writes_;
   std::deque<Request> oversized_writes_;

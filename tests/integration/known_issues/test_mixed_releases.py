@@ -12,6 +12,9 @@ from test_mixed_pairs import (  # noqa: F401
     ReleasedCli, attach_again, create_volume_with_reader, pytestmark, released_cluster,
     upgrade_one_server,
 )
+from test_stalled_writes import (
+    get_resident_bytes, measure_growth_mib, start_writes, throttle_volumes_of_one_shard,
+)
 
 
 class PreviousCli(ReleasedCli):
@@ -93,3 +96,15 @@ def test_destination_reads_from_an_idle_old_source_that_followed_a_new_agent(sta
     destination = attach_destination(cluster)
     cookie = destination.aio_pread(nbd.Buffer(7), 0)
     check_promise(poll_command(destination, cookie, 6), "no reply within 6 s")
+
+
+@mark_known_issue("An agent of an earlier release cannot be told to send a write again")
+def test_waiting_writes_of_an_old_agent_keep_a_shard_within_its_memory_bound(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="512MiB", shards=1)
+    cluster.stop_processes("agent-1")
+    PreviousCli(cluster.config_path).run("dev", "start", "--dir", cluster.directory, "agent-1")
+    handles, pid = throttle_volumes_of_one_shard(cluster)
+    initial_bytes = get_resident_bytes(pid)
+    start_writes(handles)
+    growth = measure_growth_mib(handles, pid, initial_bytes)
+    check_promise(growth < 200, f"the server grew by {growth} MiB; expected about 100")
