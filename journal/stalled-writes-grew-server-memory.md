@@ -11,8 +11,12 @@ queue without its payload, so placement and the relay still see a waiting writer
 
 Pausing the connection, as for writes that are not durable yet, would also stop the reads and the healthy volumes that share it.
 
-**Cost.** A suspended write crosses the network twice, and takes one more round trip after the recovery.
+Writes that wait for their volume's I/O limits share the same 32 MiB. Beyond that, the primary drops the payload, charges the limits when the write's turn comes, and
+lets the repetition pass without a second charge. Such a write stays in the client's window: a suspension would let the client's whole backlog queue up ahead of a read.
+Pacing in the client was rejected, because a backlog that has once formed on the server would stay.
 
-**What remains.** Clients of earlier releases do not accept a suspension. Writes that wait for a volume's own I/O limit are bounded only for each volume.
+**Cost.** A write whose payload is dropped crosses the network twice, and takes one more round trip.
 
-**Test.** `test_stalled_volumes_keep_a_shard_within_its_memory_bound`, which also reads every write back after the mirror's return.
+**What remains.** Clients of earlier releases do not accept a suspension. An expected failure in `known_issues/test_mixed_releases.py` shows it.
+
+**Tests.** The two in `test_stalled_writes.py`, which also read every write back. Without the fix, 40 throttled volumes added 282 MiB.
