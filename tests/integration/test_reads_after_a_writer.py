@@ -1,8 +1,9 @@
-"""Reads do not wait for a second copy after an idle writer has left."""
+"""Reads after a writer has left are stable, and wait for no second copy if it was idle."""
 
 import nbd
 
-from harness import MIB, poll_command, wait_until, write_range
+from harness import MIB, poll_command, read_range, wait_until, write_range
+from test_agent_upgrade import start_write
 from test_live_migration import Migration
 
 READ_TIMEOUT_SECONDS = 12
@@ -24,6 +25,42 @@ def connect_with_timeout(uri):
 def check_read_completes(handle, offset):
     cookie = handle.aio_pread(nbd.Buffer(4096), offset)
     assert poll_command(handle, cookie, READ_TIMEOUT_SECONDS)
+
+
+def wait_until_sent(handle):
+    def poll_send_queue():
+        handle.poll(20)
+        return not handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE
+
+    wait_until(poll_send_queue, "all requests are sent", 60)
+
+
+def test_destination_reads_after_the_abandoned_writes_of_a_restarted_source(start_cluster):
+    write_count = 600  # Takes 300 s at the limit of 2 IOPS.
+    cluster = start_cluster(agents=2, set=SETTINGS)
+    migration = Migration(cluster)
+    destination = migration.attach_destination()
+    cluster.cli.run("volume", "set-limits", "data", "--iops", "2")
+    writer = connect_with_timeout(migration.source_uri)
+    cookies = [start_write(writer, b"n" * 4096, index * 8192) for index in range(write_count)]
+    assert poll_command(writer, cookies[6], 60)
+    wait_until_sent(writer)
+    del writer
+    offset = (write_count - 1) * 8192
+    buffer = nbd.Buffer(1)
+    cookie = destination.aio_pread(buffer, offset)
+
+    def restart_source_and_poll_read():
+        cluster.restart_processes("agent-1")
+        return poll_command(destination, cookie, 3)
+
+    # A restart could release only a read that has reached the primary, so it is repeated. The limit
+    # stays meanwhile, so that the last write is still waiting if the read completes.
+    is_complete = any(restart_source_and_poll_read() for _ in range(3))
+    cluster.cli.run("volume", "set-limits", "data", "--iops", "0")
+    assert is_complete or poll_command(destination, cookie, 60)
+    source = connect_with_timeout(migration.source_uri)
+    assert buffer.to_bytearray() == read_range(source, 1, offset)
 
 
 def test_source_reads_after_a_hand_back_that_follows_a_failover(start_cluster):
