@@ -180,8 +180,15 @@ struct EvictableSpace {
 // What a shard knows of its disk ("Accounting" in docs/disks.md). Up to 50 ms old.
 struct DiskSpace {
   std::uint64_t capacity_bytes = 0;
-  std::uint64_t other_reserved_bytes = 0;  // Both are sums over the other shards.
+  std::uint64_t other_reserved_bytes = 0;  // All three are sums over the other shards.
   std::uint64_t other_set_aside_bytes = 0;
+  std::uint64_t other_granted_bytes = 0;  // Free, and kept for a request.
+};
+
+// What one attempt of a volume's operation needs on one shard.
+struct SpaceDemand {
+  std::uint64_t attempt_number = 0;
+  std::uint64_t byte_count = 0;
 };
 
 // What a store in a pool needs from its owner.
@@ -250,6 +257,13 @@ class Store {
   [[nodiscard]] virtual bool is_awaiting_space() const = 0;
   // The pool keeps this many bytes free on this shard, unless a request needs them.
   virtual void set_aside_bytes(std::uint64_t byte_count) = 0;
+  // For a moment, the pool evicts replicas of rank 0, and no others, while the disk has fewer
+  // than `byte_count` bytes free.
+  virtual void request_cache_eviction(std::uint64_t byte_count) = 0;
+  // Returns what the pool's other shards have published for the same attempt, so the last caller
+  // learns the whole disk's demand. It reserves nothing. Within an attempt the largest value
+  // stays, and an empty `demand` withdraws it.
+  virtual std::uint64_t publish_demand(VolumeId id, SpaceDemand demand) = 0;
   [[nodiscard]] virtual DiskSpace get_disk_space() const = 0;
   virtual void set_pool_handlers(PoolHandlers handlers) = 0;
   // The sum of get_provisioned_size() over the replicas.

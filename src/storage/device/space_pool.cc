@@ -34,8 +34,9 @@ bool SpacePool::has_all_shards() const {
   return members_.size() == shard_count_;
 }
 
-// Requests are served in the order of the shards, then what they have set aside, and all shards
-// share the rest equally.
+// Granted requests keep their rows, which a shard may have promised to its peer. The others are
+// served in the order of the shards, then what they have set aside, and all shards share the rest
+// equally.
 SpacePool::Advice SpacePool::report_usage(std::size_t index, const Usage& usage) {
   const std::scoped_lock lock(mutex_);
   Member& caller = members_[index];
@@ -54,6 +55,7 @@ SpacePool::Advice SpacePool::report_usage(std::size_t index, const Usage& usage)
     if (&member == &caller) continue;
     advice.other_reserved_count += member.usage.committed_count - member.usage.evictable_count;
     advice.other_set_aside_count += member.usage.set_aside_count;
+    if (member.is_request_granted()) advice.other_granted_count += member.usage.requested_count;
   }
   advice.may_satisfy_request = usage.requested_count <= free_count + evictable_count;
   const auto assign_rows = [&](const Member& member, std::uint64_t count) {
@@ -61,13 +63,22 @@ SpacePool::Advice SpacePool::report_usage(std::size_t index, const Usage& usage)
     if (&member == &caller) advice.target_quota += count;
   };
   for (const Member& member : members_) {
+    if (member.is_request_granted())
+      assign_rows(member, std::min(free_count, member.usage.requested_count));
+  }
+  for (const Member& member : members_) {
+    if (member.is_request_granted()) continue;
     const std::uint64_t count = member.usage.requested_count;
-    advice.has_request |= member.usage.committed_count + count > member.quota;
+    advice.has_request = true;
     if (count <= free_count) {
       assign_rows(member, count);
     } else if (victim == &caller && count <= free_count + evictable_count) {
       advice.should_evict = true;
     }
+  }
+  for (const Member& member : members_) {
+    advice.should_evict |= victim == &caller && usage.eviction_rank == 0 &&
+                           member.usage.cache_eviction_count > free_count;
   }
   for (const Member& member : members_)
     assign_rows(member, std::min(free_count, member.usage.set_aside_count));
@@ -92,6 +103,27 @@ std::uint64_t SpacePool::change_quota(std::size_t index, std::uint64_t quota,
   unassigned_row_count_ += std::exchange(member.quota, member.extent_count - spare_count);
   unassigned_row_count_ -= member.quota;
   return member.quota;
+}
+
+std::uint64_t SpacePool::publish_demand(std::size_t index, VolumeId id, SpaceDemand demand) {
+  const std::scoped_lock lock(mutex_);
+  Member& caller = members_[index];
+  if (demand.attempt_number == 0) {
+    caller.demands.erase(id);
+    return 0;
+  }
+  SpaceDemand& own = caller.demands[id];
+  if (own.attempt_number != demand.attempt_number || own.byte_count < demand.byte_count)
+    own = demand;
+  std::uint64_t other_bytes = 0;
+  for (const Member& member : members_) {
+    const auto other = member.demands.find(id);
+    if (&member != &caller && other != member.demands.end() &&
+        other->second.attempt_number == demand.attempt_number) {
+      other_bytes += other->second.byte_count;
+    }
+  }
+  return other_bytes;
 }
 
 }  // namespace bulkhead

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
 
 #include "common/status.h"
 #include "storage/engine/extent_allocator.h"
+#include "storage/store.h"
 
 namespace bulkhead {
 
@@ -17,11 +19,12 @@ class SpacePool {
  public:
   // In rows.
   struct Usage {
-    std::uint64_t committed_count = 0;  // Provisioned, pinned or stored by standbys.
-    std::uint64_t evictable_count = 0;  // Of those.
-    std::uint64_t requested_count = 0;  // What it wants to commit besides those.
-    std::uint64_t set_aside_count = 0;  // Likewise, but it yields to every request.
-    std::uint32_t eviction_rank = 0;    // See EvictableSpace.
+    std::uint64_t committed_count = 0;       // Provisioned, pinned or stored by standbys.
+    std::uint64_t evictable_count = 0;       // Of those.
+    std::uint64_t requested_count = 0;       // What it wants to commit besides those.
+    std::uint64_t set_aside_count = 0;       // Likewise, but it yields to every request.
+    std::uint64_t cache_eviction_count = 0;  // See Store::request_cache_eviction().
+    std::uint32_t eviction_rank = 0;         // See EvictableSpace.
   };
   struct Advice {
     std::uint64_t target_quota = 0;
@@ -30,6 +33,7 @@ class SpacePool {
     bool may_satisfy_request = false;  // Of this shard.
     std::uint64_t other_reserved_count = 0;  // Committed and not evictable, on the other shards.
     std::uint64_t other_set_aside_count = 0;
+    std::uint64_t other_granted_count = 0;  // Requested, and within their quotas.
   };
 
   explicit SpacePool(std::size_t shard_count) : shard_count_(shard_count) {}
@@ -45,12 +49,19 @@ class SpacePool {
   // Moves the shard's quota towards `quota`, and free extents with it. Returns the new quota.
   std::uint64_t change_quota(std::size_t index, std::uint64_t quota,
                              storage::ExtentAllocator& extents);
+  // See Store::publish_demand().
+  std::uint64_t publish_demand(std::size_t index, VolumeId id, SpaceDemand demand);
 
  private:
   struct Member {
+    [[nodiscard]] bool is_request_granted() const {
+      return usage.committed_count + usage.requested_count <= quota;
+    }
+
     std::uint64_t quota = 0;
     std::uint64_t extent_count = 0;
     Usage usage;
+    std::map<VolumeId, SpaceDemand> demands = {};
   };
 
   const std::size_t shard_count_;

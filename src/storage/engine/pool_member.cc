@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kPoolStepInterval = std::chrono::milliseconds(50);
 // Longer than the interval at which any caller repeats its request.
 constexpr Duration kPoolRequestTimeout = std::chrono::seconds(5);
+constexpr Duration kCacheEvictionTimeout = 4 * kPoolStepInterval;
 constexpr int kMaxEvictionsPerStep = 64;
 
 }  // namespace
@@ -62,6 +63,11 @@ bool PoolMember::request_free_bytes(std::uint64_t byte_count) {
   return quota > quota_;
 }
 
+void PoolMember::request_cache_eviction(std::uint64_t byte_count) {
+  cache_eviction_bytes_ = byte_count;
+  cache_eviction_expires_at_ = runtime_.get_time() + kCacheEvictionTimeout;
+}
+
 // The rows of standbys count as committed, so that they are evicted in the order of the whole disk.
 SpacePool::Usage PoolMember::describe_usage() const {
   const std::uint64_t committed_count = get_committed_count();
@@ -73,6 +79,7 @@ SpacePool::Usage PoolMember::describe_usage() const {
           .evictable_count = evictable_.rank ? used_count - reserved_count : 0,
           .requested_count = requested_quota_ - std::min(requested_quota_, used_count),
           .set_aside_count = set_aside_bytes_ / kChunkSize,
+          .cache_eviction_count = cache_eviction_bytes_ / kChunkSize,
           .eviction_rank = evictable_.rank.value_or(0)};
 }
 
@@ -81,9 +88,9 @@ SpacePool::Usage PoolMember::describe_usage() const {
 SpacePool::Advice PoolMember::update_quota(bool may_shrink) {
   update_request();
   const SpacePool::Advice advice = pool_->report_usage(index_, describe_usage());
-  disk_space_ = {state_.get_geometry().get_row_count() * kChunkSize,
-                 advice.other_reserved_count * kChunkSize,
-                 advice.other_set_aside_count * kChunkSize};
+  disk_space_ = {
+      state_.get_geometry().get_row_count() * kChunkSize, advice.other_reserved_count * kChunkSize,
+      advice.other_set_aside_count * kChunkSize, advice.other_granted_count * kChunkSize};
   const std::uint64_t min_quota = may_shrink ? std::min(quota_, compute_min_quota(state_)) : quota_;
   quota_ = pool_->change_quota(index_, std::max(advice.target_quota, min_quota),
                                state_.table.get_extents());
@@ -95,6 +102,7 @@ SpacePool::Advice PoolMember::update_quota(bool may_shrink) {
 void PoolMember::run_step() {
   timer_.start(kPoolStepInterval, [this] { run_step(); });
   if (runtime_.get_time() >= request_expires_at_) requested_quota_ = 0;
+  if (runtime_.get_time() >= cache_eviction_expires_at_) cache_eviction_bytes_ = 0;
   // Each eviction is reported at once, because the next victim may be another shard's.
   SpacePool::Advice advice;
   int eviction_count = 0;

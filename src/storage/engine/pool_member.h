@@ -34,6 +34,10 @@ class PoolMember {
   bool request_free_bytes(std::uint64_t byte_count);
   [[nodiscard]] bool is_awaiting_space() const { return is_awaiting_space_; }
   void set_aside_bytes(std::uint64_t byte_count) { set_aside_bytes_ = byte_count; }
+  void request_cache_eviction(std::uint64_t byte_count);
+  std::uint64_t publish_demand(VolumeId id, SpaceDemand demand) {
+    return pool_->publish_demand(index_, id, demand);
+  }
   [[nodiscard]] const DiskSpace& get_disk_space() const { return disk_space_; }
   // Call it between a checkpoint and the next one.
   void finish_checkpoint() { update_quota(/*may_shrink=*/true); }
@@ -58,6 +62,8 @@ class PoolMember {
   Time request_expires_at_;
   bool is_awaiting_space_ = false;  // Until the allocations are retried.
   std::uint64_t set_aside_bytes_ = 0;
+  std::uint64_t cache_eviction_bytes_ = 0;
+  Time cache_eviction_expires_at_;
   EvictableSpace evictable_;
   DiskSpace disk_space_;
   Timer timer_;

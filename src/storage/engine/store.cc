@@ -126,6 +126,12 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   void set_aside_bytes(std::uint64_t byte_count) override {
     if (pool_member_) pool_member_->set_aside_bytes(byte_count);
   }
+  void request_cache_eviction(std::uint64_t byte_count) override {
+    if (pool_member_) pool_member_->request_cache_eviction(byte_count);
+  }
+  std::uint64_t publish_demand(VolumeId id, SpaceDemand demand) override {
+    return pool_member_ ? pool_member_->publish_demand(id, demand) : 0;
+  }
   [[nodiscard]] DiskSpace get_disk_space() const override {
     return pool_member_ ? pool_member_->get_disk_space() : DiskSpace{get_capacity()};
   }

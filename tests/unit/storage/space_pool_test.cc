@@ -216,6 +216,21 @@ TEST(SpacePoolTest, RequestEvictsACacheBeforeAnotherShardsStandby) {
   }
 }
 
+TEST(SpacePoolTest, CacheEvictionSparesStandbys) {
+  SimulatedPool pool(1);
+  for (const std::size_t shard : {1, 2}) {
+    ASSERT_TRUE(pool.create_replica(shard, PairId(1), 32 * kMiB).ok());
+    make_evictable(*pool.stores[shard], PairId(1), /*rank=*/shard - 1);
+  }
+  for (const std::uint64_t byte_count : {32 * kMiB, kPoolCapacity}) {
+    EXPECT_NE(pool.stores[1]->find_replica(PairId(1)), nullptr);
+    pool.stores[0]->request_cache_eviction(byte_count);
+    pool.world.run_for(std::chrono::seconds(1));
+  }
+  EXPECT_EQ(pool.stores[1]->find_replica(PairId(1)), nullptr);
+  EXPECT_NE(pool.stores[2]->find_replica(PairId(1)), nullptr);
+}
+
 TEST(SpacePoolTest, BusyShardMergesItsOverlayForARequest) {
   constexpr std::uint64_t kBusySize = 40 * kMiB;
   SimulatedPool pool(1);
@@ -249,6 +264,32 @@ TEST(SpacePoolTest, ShardKeepsWhatItHasSetAsideUntilARequestNeedsIt) {
   EXPECT_GE(pool.stores[0]->get_free_bytes(), 60 * kMiB);
   EXPECT_EQ(pool.stores[1]->get_disk_space().other_set_aside_bytes, 60 * kMiB);
   EXPECT_TRUE(pool.create_replica(1, PairId(1), kPoolCapacity).ok());
+}
+
+TEST(SpacePoolTest, GrantedRequestKeepsItsSpaceAgainstAnEarlierShard) {
+  SimulatedPool pool(1);
+  constexpr std::uint64_t kRequestedBytes = 60 * kMiB;
+  for (const std::size_t shard : {2, 0}) {
+    EXPECT_TRUE(pool.stores[shard]->request_free_bytes(kRequestedBytes));
+    pool.world.run_for(std::chrono::seconds(1));
+    EXPECT_GE(pool.stores[2]->get_free_bytes(), kRequestedBytes);
+  }
+  EXPECT_EQ(pool.stores[0]->get_disk_space().other_granted_bytes, kRequestedBytes);
+  pool.world.run_for(std::chrono::milliseconds(3500));
+  EXPECT_GE(pool.stores[0]->get_free_bytes(), kRequestedBytes);
+}
+
+TEST(SpacePoolTest, ShardLearnsTheOtherShardsDemandsOfTheSameAttempt) {
+  SimulatedPool pool(1);
+  const VolumeId id(1);
+  EXPECT_EQ(pool.stores[0]->publish_demand(id, {7, 100}), 0);
+  EXPECT_EQ(pool.stores[0]->publish_demand(id, {7, 10}), 0);
+  EXPECT_EQ(pool.stores[1]->publish_demand(VolumeId(2), {7, 1}), 0);
+  EXPECT_EQ(pool.stores[1]->publish_demand(id, {7, 20}), 100);
+  EXPECT_EQ(pool.stores[2]->publish_demand(id, {7, 3}), 120);
+  pool.stores[0]->publish_demand(id, {});
+  EXPECT_EQ(pool.stores[2]->publish_demand(id, {7, 3}), 20);
+  EXPECT_EQ(pool.stores[2]->publish_demand(id, {8, 3}), 0);
 }
 
 TEST(SpacePoolTest, ReleasableBytesLeaveOutWhatClonesPin) {
