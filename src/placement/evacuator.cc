@@ -18,6 +18,21 @@ auto rank_by_copy_cost(const ReportedReplica* replica) {
                     ~replica->size_bytes, replica->pair_id);
 }
 
+// The first of `replicas` that `is_movable` accepts, if they free `size_bytes`.
+std::vector<const ReportedReplica*> take_replicas(
+    const std::vector<const ReportedReplica*>& replicas, std::uint64_t size_bytes,
+    absl::FunctionRef<bool(const ReportedReplica&)> is_movable) {
+  std::vector<const ReportedReplica*> taken;
+  std::uint64_t freed_bytes = 0;
+  for (const ReportedReplica* replica : replicas) {
+    if (!is_movable(*replica)) continue;
+    taken.push_back(replica);
+    freed_bytes += replica->size_bytes;
+    if (freed_bytes >= size_bytes) return taken;
+  }
+  return {};
+}
+
 }  // namespace
 
 void Evacuator::evacuate_nodes(Time now) {
@@ -213,13 +228,15 @@ void Evacuator::gather_spare(Time now) {
       if (replica.size_bytes <= size_limit) size_bytes = std::max(size_bytes, replica.size_bytes);
     }
   }
+  if (spare_nodes.empty() || size_bytes <= zone_.get_free_bytes() / zone_.get_free_index().size())
+    return;
+  for (const NodeIndex index : spare_nodes) zone_.get_node(index).kept_free_bytes = size_bytes;
   for (const NodeIndex index : spare_nodes) {
-    if (size_bytes <= zone_.get_free_bytes() / zone_.get_free_index().size()) return;
-    Node& node = zone_.get_node(index);
-    node.kept_free_bytes = size_bytes;
+    const Node& node = zone_.get_node(index);
     const std::uint64_t missing_bytes =
         subtract_saturating(size_bytes, node.space.get_free_bytes() + leaving_bytes[index]);
-    for (const ReportedReplica* replica : select_replicas(node, missing_bytes)) {
+    for (const ReportedReplica* replica :
+         select_replicas(node, missing_bytes, MoveReason::kGatherSpare)) {
       moves_.move_replica(node, *replica, {Priority::kBackground, MoveReason::kGatherSpare}, now);
     }
   }
@@ -244,7 +261,7 @@ void Evacuator::start_clearing(Task& task, std::uint64_t& cleared_bytes, Time no
     if (task.priority > Priority::kWriter && affinity.shares_server(node)) continue;
     if (free_bytes >= task.size_bytes || ++inspected_count > kMaxInspectedCount) return;
     const std::uint64_t missing_bytes = task.size_bytes - free_bytes;
-    if (select_replicas(node, missing_bytes).empty()) continue;
+    if (select_replicas(node, missing_bytes, MoveReason::kMakeRoom).empty()) continue;
     cleared_bytes += missing_bytes;
     task.cleared_target = index;
     zone_.set_cleared_volume(node, task.pair_id);
@@ -267,8 +284,8 @@ bool Evacuator::continue_clearing(PairId pair_id, Clearing& clearing, std::uint6
   if (leaving_bytes > 0 || (missing_bytes == 0 && !task->blocked_until)) {
     clearing.progressed_at = now;
   }
-  for (const ReportedReplica* replica :
-       select_replicas(node, subtract_saturating(missing_bytes, leaving_bytes))) {
+  for (const ReportedReplica* replica : select_replicas(
+           node, subtract_saturating(missing_bytes, leaving_bytes), MoveReason::kMakeRoom)) {
     moves_.move_replica(node, *replica,
                         {std::max(task->priority, Priority::kWriter), MoveReason::kMakeRoom}, now);
   }
@@ -277,9 +294,9 @@ bool Evacuator::continue_clearing(PairId pair_id, Clearing& clearing, std::uint6
 }
 
 std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
-                                                               std::uint64_t size_bytes) const {
+                                                               std::uint64_t size_bytes,
+                                                               MoveReason reason) const {
   if (size_bytes == 0) return {};
-  // A replica must fit on a typical node, and not only on the emptiest one.
   const std::size_t other_count = zone_.get_free_index().size() - (node.cleared_for_volume_id == 0);
   const std::uint64_t other_free_bytes = subtract_saturating(
       zone_.get_free_bytes(), node.cleared_for_volume_id == 0 ? node.space.get_free_bytes() : 0);
@@ -287,20 +304,33 @@ std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
   std::vector<const ReportedReplica*> replicas;
   for (const ReportedReplica& replica : node.replicas) {
     const Task* task = queue_.find_task(replica.pair_id);
-    if (replica.size_bytes <= other_free_bytes / other_count &&
-        (task == nullptr || task->is_standby()) && zone_.get_node(replica.peer).is_reporting) {
+    if ((task == nullptr || task->is_standby()) && zone_.get_node(replica.peer).is_reporting) {
       replicas.push_back(&replica);
     }
   }
   std::ranges::sort(replicas, {}, rank_by_copy_cost);
-  std::uint64_t freed_bytes = 0;
-  for (std::size_t count = 0; count < replicas.size();) {
-    freed_bytes += replicas[count++]->size_bytes;
-    if (freed_bytes < size_bytes) continue;
-    replicas.resize(count);
-    return replicas;
+  // Replicas that fit on a typical node are preferred, because they leave the emptiest ones free.
+  auto taken = take_replicas(replicas, size_bytes, [&](const ReportedReplica& replica) {
+    return replica.size_bytes <= other_free_bytes / other_count;
+  });
+  if (!taken.empty()) return taken;
+
+  std::vector<std::pair<std::uint64_t, const Node*>> targets;  // With their free bytes.
+  for (const auto& [free_bytes, index] : zone_.get_free_index()) {
+    const Node& target = zone_.get_node(index);
+    if (index != node.index && (reason == MoveReason::kMakeRoom || target.kept_free_bytes == 0))
+      targets.emplace_back(free_bytes, &target);
+    if (targets.size() == kMaxInspectedCount) break;
   }
-  return {};
+  return take_replicas(replicas, size_bytes, [&](const ReportedReplica& replica) {
+    const auto target = std::ranges::find_if(targets, [&](const auto& entry) {
+      return entry.first >= replica.get_occupied_bytes() &&
+             !entry.second->shares_rack(zone_.get_node(replica.peer));
+    });
+    if (target == targets.end()) return false;
+    target->first -= replica.get_occupied_bytes();
+    return true;
+  });
 }
 
 }  // namespace bulkhead::placement

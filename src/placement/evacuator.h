@@ -41,7 +41,8 @@ class Evacuator {
   bool continue_clearing(PairId pair_id, Clearing& clearing, std::uint64_t leaving_bytes, Time now);
   // The replicas that can move off `node` to free `size_bytes`, or none if they do not suffice.
   [[nodiscard]] std::vector<const ReportedReplica*> select_replicas(const Node& node,
-                                                                    std::uint64_t size_bytes) const;
+                                                                    std::uint64_t size_bytes,
+                                                                    MoveReason reason) const;
 
   ZoneMap& zone_;
   RecoveryQueue& queue_;

@@ -204,6 +204,33 @@ TEST_F(MovesTest, SmallVolumesMoveToMakeRoomForLargeOne) {
   EXPECT_TRUE(wait_until_healthy(seconds(120)));
 }
 
+TEST_F(MovesTest, VolumeAboveTheAverageFreeSpaceMovesToMakeRoom) {
+  options_.server_count = 20;
+  options_.server_capacity = 8 * kGiB;
+  options_.settings.is_standby_enabled = false;
+  options_.settings.is_rebalancing_enabled = false;
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, 2 * kGiB, kBusyRate);
+  create_volumes(71, kGiB);
+  zone.set_server_up(get_mirror(id), false);
+  EXPECT_TRUE(zone.run_until([&] { return zone.get_volume(id).cutover_count == 1; }, seconds(120)));
+}
+
+TEST_F(MovesTest, SpareIsGatheredFromVolumesAboveTheAverageFreeSpace) {
+  options_.server_count = 20;
+  options_.server_capacity = 8 * kGiB;
+  options_.settings.is_standby_enabled = false;
+  auto& zone = create_zone();
+  create_volumes(1, 2 * kGiB, kBusyRate);
+  create_volumes(71, kGiB);
+  EXPECT_EQ(get_status().no_target_count(), 1);
+  zone.run_for(seconds(200));
+  const double copied_bytes = get_copied_bytes();
+  EXPECT_EQ(get_status().no_target_count(), 0);
+  zone.run_for(seconds(200));
+  EXPECT_EQ(get_copied_bytes(), copied_bytes);
+}
+
 TEST_F(MovesTest, SpareIsGatheredSoThatALargeVolumeIsCopiedAtOnce) {
   options_.server_count = 24;
   options_.settings.is_standby_enabled = false;
