@@ -86,12 +86,15 @@ std::string format_segments(const json& volume) {
 }
 
 std::string format_lost_members(const json& volume) {
-  std::set<std::string> choices;
+  std::set<std::string> names;
   for (const json& pair : list_pairs(volume)) {
     if (pair.at("health") != "unavailable") continue;
-    choices.insert(format_field(pair, "primary") + " or " + format_field(pair, "mirror"));
+    names.insert({format_field(pair, "primary"), format_field(pair, "mirror")});
   }
-  return fmt::format("{}", fmt::join(choices, ", and "));
+  if (names.empty()) return "";
+  return fmt::format(
+      "Reads wait too. There is no live copy to recover from. Start those of {} that are down.\n",
+      fmt::join(names, ", "));
 }
 
 std::string format_health(const json& volume) {
@@ -268,16 +271,15 @@ std::string format_explanation(const json& explanation) {
     text += fmt::format(
         "{0} is down, and may hold the last copy of a bad block as a former member. Reads of such\n"
         "a block wait for it, so start it. If it is lost for good, they fail within 10 minutes "
-        "of:\n  bulkhead server remove {0} --force\n",
-        server.get<std::string>());
+        "of:\n  bulkhead server remove {0} --force --zone {1}\n",
+        server.get<std::string>(), format_field(volume, "zone"));
   }
   if (volume.value("client_wait_seconds", 0.0) > 0) {
     text += fmt::format("Its client has waited {}.\n",
                         format_seconds_field(volume, "client_wait_seconds"));
   }
   if (volume.at("health") == "unavailable") {
-    text += fmt::format("Reads wait too. There is no live copy to recover from. Start {}.\n",
-                        format_lost_members(volume));
+    text += format_lost_members(volume);
   } else if (volume.at("health") == "degraded" && explanation.at("is_last_detach_forced")) {
     text +=
         "Its last detach was forced. If the missing member may hold a write of the fenced host,\n"

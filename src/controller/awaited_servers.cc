@@ -35,9 +35,9 @@ std::string describe_awaited_servers(const ZoneState& zone) {
   if (names.empty()) return "";
   return fmt::format(
       "restarted servers cannot show that they have every acknowledged write without {}: start "
-      "these first, and run `bulkhead server remove NAME --force` only for one that is lost for "
-      "good",
-      fmt::join(names, ", "));
+      "these first, and run `bulkhead server remove NAME --force --zone {}` only for one that is "
+      "lost for good",
+      fmt::join(names, ", "), zone.name);
 }
 
 }  // namespace bulkhead

@@ -37,6 +37,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
       timer_(runtime) {
   zone_.backlog_queue_size = backlog_queue_size;
   zone_.max_clones_per_holder = max_clones_per_holder;
+  zone_.name = placement_.zone;
   zone_.identity = identity;
 }
 

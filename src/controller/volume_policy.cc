@@ -33,14 +33,16 @@ std::string explain_unusable(VolumeId id, const char* role, const NodeState& mem
 }
 
 // Empty unless `member` waits for a witness.
-std::string suggest_witness(VolumeId id, const NodeState& member, const NodeState& peer) {
+std::string suggest_witness(VolumeId id, const NodeState& member, const NodeState& peer,
+                            std::string_view zone_name) {
   if (!is_unproven(id, member) || peer.record.is_replaced()) return "";
   const std::string& name = peer.get_member().server_name();
   if (peer.is_up()) return fmt::format(": restore its link to {}", name);
   if (peer.liveness != Liveness::kDown) return "";
   return fmt::format(
-      ": start {0}, or run `bulkhead server remove {0} --force` if that server is lost for good",
-      name);
+      ": start {0}, or run `bulkhead server remove {0} --force --zone {1}` if that server is lost "
+      "for good",
+      name, zone_name);
 }
 
 }  // namespace
@@ -84,13 +86,16 @@ pb::Volume::Health get_health(VolumeId id, const NodeState& primary, const NodeS
              : pb::Volume::DEGRADED;
 }
 
-std::string explain_health(VolumeId id, const NodeState& primary, const NodeState& mirror) {
+std::string explain_health(VolumeId id, const NodeState& primary, const NodeState& mirror,
+                           std::string_view zone_name) {
   switch (get_health(id, primary, mirror)) {
     case pb::Volume::HEALTHY:
       return "";
     case pb::Volume::UNAVAILABLE:
-      return explain_unusable(id, "primary", primary) + suggest_witness(id, primary, mirror) +
-             "; " + explain_unusable(id, "mirror", mirror) + suggest_witness(id, mirror, primary);
+      return explain_unusable(id, "primary", primary) +
+             suggest_witness(id, primary, mirror, zone_name) + "; " +
+             explain_unusable(id, "mirror", mirror) +
+             suggest_witness(id, mirror, primary, zone_name);
     default:
       if (!is_usable(id, primary)) return explain_unusable(id, "primary", primary);
       if (!is_usable(id, mirror)) return explain_unusable(id, "mirror", mirror);

@@ -22,6 +22,7 @@ bool may_lose_primaries(const NodeState& node);
 
 pb::Volume::Health get_health(VolumeId id, const NodeState& primary, const NodeState& mirror);
 // Why the volume takes no writes; empty if it is healthy.
-std::string explain_health(VolumeId id, const NodeState& primary, const NodeState& mirror);
+std::string explain_health(VolumeId id, const NodeState& primary, const NodeState& mirror,
+                           std::string_view zone_name);
 
 }  // namespace bulkhead

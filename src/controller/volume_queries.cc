@@ -48,6 +48,7 @@ class VolumeMatcher {
            (filter_.host().empty() || holds_for_a_pair(&VolumeMatcher::is_on_host)) &&
            (filter_.server_name().empty() || holds_for_a_pair(&VolumeMatcher::is_on_server)) &&
            (!filter_.is_unhealthy() || lacks_pair ||
+            find_unconfirmed_pair(zone_.volumes, volume) != nullptr ||
             holds_for_a_pair(&VolumeMatcher::is_unhealthy));
   }
   [[nodiscard]] std::size_t get_examined_count() const { return examined_count_; }
@@ -74,7 +75,7 @@ class VolumeMatcher {
     return std::ranges::any_of(node_ids_, [&](NodeId id) { return is_member(pair, id); });
   }
   [[nodiscard]] bool is_unhealthy(const pb::VolumeRecord& pair) const {
-    return pair.is_unconfirmed() || !are_members_healthy(zone_, pair) ||
+    return !are_members_healthy(zone_, pair) ||
            zone_.stalls.find_stall(pair, /*are_members_healthy=*/true) != nullptr;
   }
 

@@ -60,6 +60,7 @@ struct ZoneState {
   EventLog events;
   SnapshotTable snapshots;
   SnapshotUsageTable snapshot_usages{volumes};
+  std::string name;
   pb::ZoneIdentity identity;
   pb::DefaultLayout default_layout;
   FeatureLevel feature_level = kNewestFeatureLevel;  // The committed one.

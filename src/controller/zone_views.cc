@@ -264,7 +264,8 @@ pb::Volume describe_pair(const ZoneState& zone, const pb::VolumeRecord& record,
   volume.set_name(record.name());
   const auto [primary, mirror] = get_members(zone, record);
   volume.set_health(get_health(VolumeId(record.volume_id()), primary, mirror));
-  volume.set_health_reason(explain_health(VolumeId(record.volume_id()), primary, mirror));
+  volume.set_health_reason(
+      explain_health(VolumeId(record.volume_id()), primary, mirror, zone.name));
   if (record.is_unconfirmed()) {
     volume.set_health(pb::Volume::UNAVAILABLE);
     volume.set_health_reason(get_message(make_unconfirmed_error(zone, record)));
@@ -320,6 +321,12 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
     entry.set_health(segment.health());
     *entry.mutable_config() =
         caller_role != ClientRole::kNone ? segment.config() : summarize_config(segment.config());
+  }
+  // A segment that a pending resize adds is not listed, but blocks all calls if it is unconfirmed.
+  if (const pb::VolumeRecord* pair = find_unconfirmed_pair(zone.volumes, record);
+      pair != nullptr && volume.health() != pb::Volume::UNAVAILABLE) {
+    volume.set_health(pb::Volume::UNAVAILABLE);
+    volume.set_health_reason(std::string(make_unconfirmed_error(zone, *pair).message()));
   }
   if (volume.client_wait_seconds() > 0) describe_claim_wait(zone, record, volume);
   return volume;

@@ -30,7 +30,8 @@ def test_explanation_names_the_former_member_that_a_read_waits_for(start_cluster
     assert not poll_command(handle, cookie, 1)
     wait_until(lambda: cluster.cli.run("volume", "explain", "db").get("absent_former_members")
                == [former], f"the explanation names {former}", 20)
-    assert f"server remove {former} --force" in cluster.cli.run_text("volume", "explain", "db")
+    explanation = cluster.cli.run_text("volume", "explain", "db")
+    assert f"server remove {former} --force --zone a\n" in explanation
 
     cluster.start_processes(former)
     assert poll_command(handle, cookie, 30)

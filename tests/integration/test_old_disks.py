@@ -46,7 +46,8 @@ class WrittenVolume:
     def wait_for_remedy(self, awaited_server):
         def has_remedy():
             result = self.cluster.cli.try_run("volume", "show", "a/db")
-            return f"start {awaited_server}, or run" in result.stdout
+            return (f"start {awaited_server}, or run `bulkhead server remove {awaited_server} "
+                    "--force --zone a`") in result.stdout
 
         wait_until(has_remedy, f"the volume names {awaited_server}")
 
