@@ -22,16 +22,25 @@ replicas are still unverified.
 the replicas' ids, the salt, the batch's number and its own checksum. Recovery uses it only for a batch that it has already found damaged. The trailer of a later batch shows that two
 headers were damaged, and all replicas are then affected as before.
 
-**What remains.** Damage to the whole first block, which includes a block that the disk cannot read, and damage to a batch without room for a trailer. All replicas then
-need their peers or a [stored witness](../docs/replication.md#restarts-and-old-disks). Nothing on the disk says whose writes were lost, so that is the only safe answer for this format.
+**Third fix.** From 44 small writes, the records reached that sector and the batch had no trailer. It is now the last sector before the data blocks, and the sector table is padded so that the records never reach it.
+An unreadable data block of the last batch also affected all replicas, because it might have been a later header. Recovery now [examines the one sector](damage-hid-the-last-log-batch.md) where that header would be.
+
+**What remains.** All replicas need their peers or a [stored witness](../docs/replication.md#restarts-and-old-disks) in three cases.
+
+- The batch's first block is lost. For most batches that is the only block that names replicas: a commit, a change of metadata or a write of whole chunks has no other, and data blocks are the tenant's.
+  Two batches for different replicas then leave the same disk, so no recovery can tell them apart. A narrower answer needs another block in every batch.
+- The header is lost, and the records fill more than one block. Recovery could search for the trailer, but a torn attempt at the same batch may have left one there that names other replicas.
+- The batch changes more than 40 replicas. The record of the loss must replace the header in one atomic sector write.
 
 | Option | Why not |
 |---|---|
-| A trailer in a block of its own | A write of 4 KiB would log 12 KiB instead of 8 |
+| A trailer in a block of its own | A write of 4 KiB would log 12 KiB instead of 8, and a commit 8 instead of 4. The largest write and the end of its generation would no longer fit the log areas of small disks that are already formatted |
+| Exchanging the trailer with the last sector of the data | It takes no further bytes, but helps only batches with data blocks, and the last batch of a shard is a commit within 100 ms of its last write |
+| Closing a batch at 40 replicas | A failover of 1,000 volumes would take 25 durable writes in a row instead of one |
 | Each batch names the replicas that the next may change | The first write of an idle volume would take two durable writes, and all active volumes would still wait |
 
-**Cost.** One pass over the bits of a damaged batch's records, at startup. Two checksums of a sector for each batch, and no further bytes.
+**Cost.** One pass over the bits of a damaged batch's records, at startup. Two checksums of a sector for each batch, and one more block for a batch whose records would end exactly with a block.
 
 **Tests.** `LogDamageTest.NoFlippedBitIsTakenForATornWrite` and `TwoFlippedBitsInTheHeaderOrTheRecordsSpareTheIdleReplica` require that the idle replica is not affected; both used to
-require the opposite. Two more cover a damaged trailer and two damaged headers. `test_damaged_batch_of_another_volume_stops_no_read` runs the real programs, and
+require the opposite. Others cover a damaged trailer, two damaged headers, batches of up to 120 writes and an unreadable data block. `test_damaged_batch_of_another_volume_stops_no_read` runs the real programs, and
 `test_destroyed_batch_of_another_volume_stops_no_read` shows what remains, as an expected failure.

@@ -63,20 +63,31 @@ bool load_blocks(const BatchHeader& header, std::string_view bytes, std::vector<
   return true;
 }
 
-// The records of a damaged batch, which only say whose mutations it held.
-std::optional<std::vector<Record>> identify_records(std::string_view bytes, std::uint64_t log_salt,
-                                                    const LogPosition& position) {
+// Derives the trailer of a damaged batch from its records, if at most one bit of them is flipped.
+std::optional<BatchTrailer> derive_trailer(std::string_view bytes, std::uint64_t log_salt,
+                                           const LogPosition& position) {
   const std::optional<std::string> head = correct_batch_head(bytes, log_salt);
   const auto header = head ? decode_batch_header(*head, log_salt) : std::nullopt;
   if (!header || header->number != position.batch_number) return std::nullopt;
-  return decode_records(*header, *head);
+  const auto records = decode_records(*header, *head);
+  if (!records) return std::nullopt;
+  BatchTrailer trailer{.batch_number = header->number,
+                       .next_sector_checksum = find_next_sector_checksum(*header, *head)};
+  if (records->back().type != RecordType::kEndGeneration) {
+    trailer.next_batch_offset =
+        position.log_area_offset + compute_batch_size(header->records_size, header->block_count);
+  }
+  for (const Record& record : *records) add_affected_replica(trailer.affected, record);
+  return trailer;
 }
 
-LogDamage derive_damage(const std::optional<std::vector<Record>>& records) {
-  if (!records) return {.affects_all_replicas = true};
-  LogDamage damage;
-  for (const Record& record : *records) add_affected_replica(damage, record);
-  return damage;
+// Without the header, only the first block counts. Every attempt to write the batch replaces that
+// one, whereas a later block may still have the trailer of a torn attempt with other records.
+std::optional<BatchTrailer> read_trailer(const std::optional<BatchHeader>& header,
+                                         std::string_view bytes, std::uint64_t log_salt) {
+  const std::uint64_t head_size = header ? compute_batch_size(header->records_size, 0) : kBlockSize;
+  if (head_size > bytes.size()) return std::nullopt;
+  return decode_batch_trailer(bytes.substr(head_size - kBlockSize), log_salt);
 }
 
 Status make_batch_error(std::uint64_t batch_number, std::string_view cause) {
@@ -87,7 +98,7 @@ Status make_batch_error(std::uint64_t batch_number, std::string_view cause) {
 
 Status LogReplayer::replay_log_area(std::uint64_t generation, std::string_view log_area,
                                     std::span<const std::uint64_t> unreadable_offsets) {
-  may_have_later_batch_ |= !unreadable_offsets.empty();
+  has_unreadable_block_ |= !unreadable_offsets.empty();
   state_.log_sectors.load_sectors({.generation = generation}, log_area);
   const LogPosition& end = state_.log_end;
   while (end.generation == generation) {
@@ -144,7 +155,7 @@ Status LogReplayer::check_for_later_batches(std::uint64_t generation, std::strin
   if (end.generation > generation || is_bug_injected("treat_corruption_as_torn_tail")) return {};
   for (std::uint64_t offset = 0; offset < log_area.size(); offset += kBlockSize) {
     const auto trailer = decode_batch_trailer(log_area.substr(offset), state_.superblock.log_salt);
-    may_have_later_batch_ |= trailer && trailer->batch_number > end.batch_number;
+    has_later_trailer_ |= trailer && trailer->batch_number > end.batch_number;
     const auto header = decode_batch_header(log_area.substr(offset), state_.superblock.log_salt);
     if (!header || header->number == kErasedBatchNumber) continue;
     // The last valid batch may belong to the checkpoint, and so was not replayed.
@@ -163,13 +174,16 @@ Status LogReplayer::check_for_later_batches(std::uint64_t generation, std::strin
 
 void LogReplayer::examine_tail(std::string_view tail) {
   tail_block_ = Buffer::copy_from(tail.substr(0, kBlockSize));
-  const auto header = decode_batch_header(tail, state_.superblock.log_salt);
-  if (header && header->number != state_.log_end.batch_number) return;
+  auto header = decode_batch_header(tail, state_.superblock.log_salt);
+  if (header && header->number != state_.log_end.batch_number) header.reset();
   is_tail_torn_ = header && (has_unwritten_sector(*header, tail) ||
                              is_bug_injected("treat_damage_as_torn_write"));
   if (is_tail_torn_ || is_bug_injected("treat_damage_as_torn_write")) return;
-  const auto records = identify_records(tail, state_.superblock.log_salt, state_.log_end);
-  if (header || records) tail_damage_ = derive_damage(records);
+  tail_trailer_ = derive_trailer(tail, state_.superblock.log_salt, state_.log_end);
+  is_tail_batch_present_ = header || tail_trailer_;
+  if (!tail_trailer_) tail_trailer_ = read_trailer(header, tail, state_.superblock.log_salt);
+  if (tail_trailer_ && tail_trailer_->batch_number != state_.log_end.batch_number)
+    tail_trailer_.reset();
 }
 
 // The tail does not begin with the next batch's header. It must then be as the last batch found it.
@@ -188,23 +202,28 @@ bool LogReplayer::is_tail_header_damaged() const {
          std::popcount(invalid.log_salt ^ salt) <= kMaxSaltDistance;
 }
 
+// The damage may have destroyed a later batch too, unless the sector in which that one would begin
+// still has its old content. An unreadable sector has random content.
+LogDamage LogReplayer::derive_tail_damage() const {
+  if (!tail_trailer_ || has_later_trailer_ ||
+      tail_trailer_->next_batch_offset >= state_.get_geometry().log_area_size) {
+    return {.affects_all_replicas = true};
+  }
+  const LogPosition next = get_next_position(state_.log_end, tail_trailer_->next_batch_offset);
+  const std::optional<Checksum> old_checksum = tail_trailer_->next_sector_checksum;
+  const bool is_last_batch = old_checksum ? state_.log_sectors.get_checksum(next) == *old_checksum
+                                          : !has_unreadable_block_;
+  return is_last_batch ? tail_trailer_->affected : LogDamage{.affects_all_replicas = true};
+}
+
 // An invalid batch must not stay, or a second torn write of the same data could complete it.
 Result<std::optional<LogPatch>> LogReplayer::finish_replay() {
   if (tail_block_.empty()) return std::nullopt;
-  // An unreadable block may be the header of a batch that followed the damaged one.
-  if (!is_tail_torn_ && (tail_damage_ ? may_have_later_batch_ : is_tail_header_damaged())) {
-    tail_damage_ = {.affects_all_replicas = true};
-  }
-  if (!is_tail_torn_ && !tail_damage_) return std::nullopt;
+  if (!is_tail_torn_ && !is_tail_batch_present_ && !is_tail_header_damaged()) return std::nullopt;
   const LogPosition position = state_.log_end;
-  if (tail_damage_ && tail_damage_->affects_all_replicas && !may_have_later_batch_) {
-    auto trailer = decode_batch_trailer(tail_block_.as_string_view(), state_.superblock.log_salt);
-    if (trailer && trailer->batch_number == position.batch_number)
-      tail_damage_ = {.pair_ids = std::move(trailer->pair_ids)};
-  }
   BULKHEAD_ASSIGN_OR_RETURN(
-      head, tail_damage_ ? apply_damage_batch(*tail_damage_)
-                         : encode_batch(state_.superblock.log_salt, kErasedBatchNumber, {}, 0));
+      head, is_tail_torn_ ? encode_batch(state_.superblock.log_salt, kErasedBatchNumber, {}, 0)
+                          : apply_damage_batch(derive_tail_damage()));
   std::memcpy(tail_block_.data(), head.data(), kSectorSize);
   state_.log_sectors.load_sectors(position, tail_block_.as_string_view());
   return LogPatch{

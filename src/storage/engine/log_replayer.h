@@ -35,6 +35,7 @@ class LogReplayer {
   Status apply_batch(std::vector<Record> records, std::uint64_t batch_size);
   void examine_tail(std::string_view tail);
   [[nodiscard]] bool is_tail_header_damaged() const;
+  [[nodiscard]] LogDamage derive_tail_damage() const;
   Result<Buffer> apply_damage_batch(const LogDamage& damage);
 
   StoreState& state_;
@@ -43,9 +44,11 @@ class LogReplayer {
   Buffer tail_block_;  // The block after the last valid batch. Empty if the log is full.
   bool is_tail_torn_ = false;
   bool is_tail_unreadable_ = false;
-  // The log has an unreadable block, or the trailer of a batch after the invalid one.
-  bool may_have_later_batch_ = false;
-  std::optional<LogDamage> tail_damage_;
+  bool is_tail_batch_present_ = false;  // Its header is intact, or has one flipped bit.
+  bool has_unreadable_block_ = false;
+  bool has_later_trailer_ = false;  // Of a batch after the invalid one.
+  // Of the invalid batch: derived from its records, or else the stored one.
+  std::optional<BatchTrailer> tail_trailer_;
 };
 
 }  // namespace bulkhead::storage

@@ -22,15 +22,16 @@ constexpr Checksum kNoEntry = 0;
 constexpr std::uint64_t kTrailerOffset = kBlockSize - kSectorSize;
 
 // The table is padded so that the records end with a sector. Checksums then cover all of each
-// sector that has an entry, and so a batch that they accept has no unwritten sector.
+// sector that has an entry, and so a batch that they accept has no unwritten sector. The records
+// never end with a block, whose last sector is the trailer's.
 std::uint64_t compute_table_size(std::uint64_t records_size, std::uint64_t block_count) {
   const std::uint64_t other_size = kTableOffset + records_size;
   const std::uint64_t room_per_block = kBlockSize - kTableBytesPerBlock;
   const std::uint64_t head_block_count =
       round_up(other_size + block_count * kTableBytesPerBlock, room_per_block) / room_per_block;
-  return round_up(other_size + (head_block_count + block_count) * kTableBytesPerBlock,
-                  kSectorSize) -
-         other_size;
+  const std::uint64_t end =
+      round_up(other_size + (head_block_count + block_count) * kTableBytesPerBlock, kSectorSize);
+  return end + (end % kBlockSize == 0 ? kSectorSize : 0) - other_size;
 }
 
 Checksum get_zero_sector_checksum() {
@@ -65,13 +66,14 @@ std::optional<Checksum> find_entry(const BatchHeader& header, std::string_view b
   return entry;
 }
 
-std::string encode_batch_trailer(std::uint64_t log_salt, const LogPosition& position,
-                                 const std::vector<PairId>& pair_ids) {
+std::string encode_batch_trailer(std::uint64_t log_salt, const BatchTrailer& trailer) {
   std::string sector(sizeof(Checksum), '\0');
   append_value(sector, log_salt);
-  append_value(sector, position.batch_number);
-  append_array(sector, pair_ids);
-  BULKHEAD_CHECK(sector.size() <= kSectorSize, "pair_count={}", pair_ids.size());
+  append_value(sector, trailer.batch_number);
+  append_value(sector, trailer.next_batch_offset);
+  append_value(sector, trailer.next_sector_checksum.value_or(kNoEntry));
+  append_array(sector, trailer.affected.pair_ids);
+  BULKHEAD_CHECK(sector.size() <= kSectorSize, "pair_count={}", trailer.affected.pair_ids.size());
   sector.resize(kSectorSize);
   const Checksum checksum = compute_checksum(std::string_view(sector).substr(sizeof(Checksum)));
   std::memcpy(sector.data(), &checksum, sizeof(checksum));
@@ -134,16 +136,17 @@ Buffer LogSectors::encode_head(const LogPosition& position, std::string_view rec
     if (!differ_by_at_most_one_bit(previous, checksum)) set_entry(sector, previous);
   }
   // The first sector needs no entry of its own, so it has that of the next batch's first sector.
-  set_entry(0, checksums_[ends_generation ? get_index(position.generation + 1, 0)
-                                          : get_index(position.generation, end_offset)]);
+  const LogPosition next = get_next_position(position, ends_generation ? 0 : end_offset);
+  set_entry(0, get_checksum(next));
 
   Buffer encoded = encode_batch(log_salt_, position.batch_number,
                                 std::string_view(head).substr(sizeof(BatchHeader)), blocks.size());
   checksums_[first_index] = compute_checksum(encoded.as_string_view().substr(0, kSectorSize));
-  if (head.size() <= kTrailerOffset && !affected.affects_all_replicas) {
-    const std::string trailer = encode_batch_trailer(log_salt_, position, affected.pair_ids);
-    std::memcpy(encoded.data() + kTrailerOffset, trailer.data(), kSectorSize);
-    checksums_[first_index + kTrailerOffset / kSectorSize] = compute_checksum(trailer);
+  if (!affected.affects_all_replicas) {
+    const std::string trailer = encode_batch_trailer(
+        log_salt_, {position.batch_number, next.log_area_offset, get_checksum(next), affected});
+    std::memcpy(encoded.data() + head_size - kSectorSize, trailer.data(), kSectorSize);
+    checksums_[first_index + head_size / kSectorSize - 1] = compute_checksum(trailer);
   }
   return encoded;
 }
@@ -166,8 +169,10 @@ std::optional<BatchTrailer> decode_batch_trailer(std::string_view block, std::ui
   BatchTrailer trailer;
   if (!decoder.read_value(checksum) || !decoder.read_value(salt) || salt != log_salt ||
       checksum != compute_checksum(sector.substr(sizeof(checksum))) ||
-      !decoder.read_value(trailer.batch_number) || !decoder.read_array(trailer.pair_ids) ||
-      trailer.pair_ids.size() > kMaxDamagedPairCount) {
+      !decoder.read_value(trailer.batch_number) || !decoder.read_value(trailer.next_batch_offset) ||
+      !decoder.read_value(trailer.next_sector_checksum.emplace()) ||
+      !decoder.read_array(trailer.affected.pair_ids) ||
+      trailer.affected.pair_ids.size() > kMaxDamagedPairCount) {
     return std::nullopt;
   }
   return trailer;

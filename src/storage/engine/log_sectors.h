@@ -21,6 +21,12 @@ struct LogPosition {
   std::uint64_t log_area_offset = 0;
 };
 
+// Where the batch after one at `position` begins, if that is at `offset` of the same log area, or
+// at offset 0 of the next.
+constexpr LogPosition get_next_position(const LogPosition& position, std::uint64_t offset) {
+  return {position.batch_number + 1, position.generation + (offset == 0 ? 1 : 0), offset};
+}
+
 // The checksum of each sector of the log. A batch begins with a sector table, which lists the
 // checksums of the sectors that it overwrites. One of them that is still on the disk proves that
 // the batch was never complete ("Recovery" in docs/disk-format.md).
@@ -34,6 +40,9 @@ class LogSectors {
 
   // Call it for each whole log area before encode_head(), and for writes that bypass that.
   void load_sectors(const LogPosition& position, std::string_view bytes);
+  [[nodiscard]] Checksum get_checksum(const LogPosition& position) const {
+    return checksums_.at(get_index(position.generation, position.log_area_offset));
+  }
   // Returns the part of a batch that precedes `blocks`. Batches are written in call order.
   // `affected` names the replicas that the records change, for the batch's trailer.
   Buffer encode_head(const LogPosition& position, std::string_view records,
@@ -51,12 +60,16 @@ class LogSectors {
 // Adds the replica, if there is one, to which the loss of `record` may cost an acknowledged write.
 void add_affected_replica(LogDamage& damage, const Record& record);
 
-// A second list of a batch's replicas, for the case that its header or records are damaged. It is
-// the last sector of the batch's first block, if the records leave that free.
+// What the loss of a batch costs. A trailer stores it a second time, in the last sector before the
+// batch's data blocks, for the case that the header or the records are damaged.
 struct BatchTrailer {
   std::uint64_t batch_number = 0;
-  std::vector<PairId> pair_ids;
+  std::uint64_t next_batch_offset = 0;  // In the log area. 0 if the batch ends its generation.
+  // Of the sector that the next batch's header overwrites. Format 2 has none.
+  std::optional<Checksum> next_sector_checksum;
+  LogDamage affected;
 };
+// Decodes the last sector of `block`.
 std::optional<BatchTrailer> decode_batch_trailer(std::string_view block, std::uint64_t log_salt);
 
 // For both, `batch` begins with a valid header and extends to the end of its log area.

@@ -113,6 +113,49 @@ TEST_F(LogDamageTest, DamagedHeadersOfTheLastTwoBatchesAffectTheReplicasOfBoth) 
   EXPECT_TRUE(damage && damage->affects(kWrittenPair) && damage->affects(kIdlePair));
 }
 
+TEST_F(LogDamageTest, DamagedRecordsOfABatchOfManyWritesSpareTheIdleReplica) {
+  const sim::Medium::Image blocks = store_.medium.get_image();
+  for (Tag write_count = 1; write_count <= 120; ++write_count) {
+    store_.lose_power();
+    store_.medium.restore(blocks);
+    ASSERT_TRUE(store_.open().ok());
+    for (Tag i = 1; i < write_count; ++i) store_.write(kWrittenPair, i * kBlockSize, {kTag + i});
+    write_last_batch(make_content(0, {kTag}).data);
+    modify_batch([](auto bytes) { std::ranges::fill(bytes.subspan(100, 400), 0xa5); });
+    ASSERT_TRUE(store_.open().ok());
+    const auto& damage = store_->get_log_damage();
+    ASSERT_TRUE(damage && damage->affects(kWrittenPair)) << write_count;
+    ASSERT_FALSE(damage->affects(kIdlePair)) << write_count;
+  }
+}
+
+// The damage may leave no trace of the second batch.
+TEST_F(LogDamageTest, NoDamagedRangeOfTheLastTwoBatchesLosesAWriteSilently) {
+  write_last_batch(make_content(0, {kTag}).data);
+  ASSERT_TRUE(store_.open().ok());
+  store_.write(kIdlePair, 0, {kTag + 1});
+  ASSERT_TRUE(store_.flush());
+  store_.lose_power();
+  const sim::Medium::Image blocks = store_.medium.get_image();
+  for (std::uint64_t first = 0; first < 4 * kBlockSize; first += 2 * kSectorSize) {
+    for (std::uint64_t end = first + 2 * kSectorSize; end <= 4 * kBlockSize;
+         end += 2 * kSectorSize) {
+      store_.lose_power();
+      store_.medium.restore(blocks);
+      std::vector<std::uint8_t> bytes(4 * kBlockSize);
+      ASSERT_TRUE(store_.medium.read(batch_offset_, bytes));
+      std::fill_n(&bytes[first], end - first, 0xa5);
+      store_.medium.write(batch_offset_, bytes, /*is_durable=*/true);
+      if (!store_.open().ok()) continue;
+      const auto& damage = store_->get_log_damage();
+      ASSERT_TRUE(has_write() || (damage && damage->affects(kWrittenPair))) << first << " " << end;
+      ASSERT_TRUE(store_.read(kIdlePair, 0, 1) == Tags{kTag + 1} ||
+                  (damage && damage->affects(kIdlePair)))
+          << first << " " << end;
+    }
+  }
+}
+
 TEST_F(LogDamageTest, FlippedBitThatRestoresTheOldSectorIsDamage) {
   Buffer block = make_content(0, {1}).data;  // What the batch overwrites.
   block.data()[0] ^= 2;
@@ -186,9 +229,9 @@ TEST_F(LogDamageTest, UnreadableBlockCostsNothingOutsideTheLastBatch) {
     EXPECT_EQ(has_write(), !is_in_batch) << offset;
     // The block after the batch may have held another.
     const auto& damage = store_->get_log_damage();
-    EXPECT_EQ(damage && damage->affects_all_replicas,
-              is_in_batch || offset == batch_offset_ + 2 * kBlockSize)
-        << offset;
+    const bool is_first_block = offset == batch_offset_ || offset == batch_offset_ + 2 * kBlockSize;
+    EXPECT_EQ(damage && damage->affects_all_replicas, is_first_block) << offset;
+    EXPECT_EQ(damage && damage->affects(kWrittenPair), is_in_batch || is_first_block) << offset;
     EXPECT_EQ(store_.read(kIdlePair, 0, 1), Tags{kLogAreaCount}) << offset;
   }
 }
