@@ -162,8 +162,8 @@ std::optional<Status> SnapshotReconciler::find_outcome(const pb::ControllerReque
     case pb::SNAPSHOT_NO_SLOT:
       return make_error(StatusCode::kFailedPrecondition,
                         "a server of volume {} keeps its limit of 255 snapshots of it, which "
-                        "includes deleted ones that have clones: purge the clones of a deleted "
-                        "snapshot, or move the volume off its servers",
+                        "includes failed ones and those that it has yet to delete: repeat the "
+                        "request with a new idempotency key, or delete a snapshot",
                         record.name());
     case pb::SNAPSHOT_BAD_BLOCKS:
       return make_error(StatusCode::kAborted,

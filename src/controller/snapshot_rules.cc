@@ -13,7 +13,7 @@
 namespace bulkhead {
 namespace {
 
-// The stores hold 255, which includes failed ones and deleted ones that have clones.
+// The stores hold 255, which includes failed ones and those whose deletion has not arrived.
 constexpr int kMaxListedSnapshotCount = 250;
 // Of snapshots times segments. It bounds what a call to a volume reads and rewrites.
 constexpr int kMaxCutCount = 16384;

@@ -44,7 +44,7 @@ constexpr std::size_t get_replica_metadata_limit(std::uint64_t replica_size) {
 
 // A primary splits longer trims, because a member may apply a whole window of them in one turn.
 inline constexpr std::uint64_t kMaxTrimSize = 256 * kMiB;
-// For each replica. A deleted snapshot counts while it has clones.
+// For each replica. A deleted snapshot does not count, even while it has clones.
 inline constexpr std::size_t kMaxSnapshotCount = 255;
 inline constexpr std::size_t kMaxSnapshotMetadataSize = 256;
 // The longest chain of clones of clones.

@@ -295,9 +295,8 @@ Status Catalog::validate_new_snapshot(PairId id, const StoredSnapshot& snapshot)
     return make_error(StatusCode::kAlreadyExists, "volume {} already has snapshot {}",
                       format_volume_id(id), snapshot.id);
   }
-  if (replica.lineage->get_images().size() > kMaxSnapshotCount) {
-    return make_error(StatusCode::kOutOfRange,
-                      "volume {} has its limit of {} snapshots, with deleted ones that have clones",
+  if (replica.lineage->get_live_slots().size() > kMaxSnapshotCount) {
+    return make_error(StatusCode::kOutOfRange, "volume {} has its limit of {} snapshots",
                       format_volume_id(id), kMaxSnapshotCount);
   }
   return validate_space(0, Geometry::kSnapshotEntrySize);

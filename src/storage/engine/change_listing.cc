@@ -44,8 +44,7 @@ class ChunkWalker {
     for (Cursor& cursor : cursors_) {
       for (; cursor.get_chunk_index() == index; ++cursor.entry, ++visited_row_count_) {
         const auto [key, row_index] = *cursor.entry;
-        if (!inherits ||
-            !cursor.image.lineage->get_layer(key.layer_number).viewers[cursor.image.slot]) {
+        if (!inherits || !cursor.image.lineage->is_viewer(cursor.image.slot, key.layer_number)) {
           continue;
         }
         const Row& row = table_.get_row(row_index);

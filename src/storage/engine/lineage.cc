@@ -1,7 +1,9 @@
 #include "storage/engine/lineage.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/sort/spreadsort/integer_sort.hpp>
+#include <numeric>
 #include <utility>
 
 #include "common/check.h"
@@ -10,6 +12,24 @@
 #include "storage/engine/record.h"
 
 namespace bulkhead::storage {
+namespace {
+
+// Precedes the layers in a manifest. In format 3 their count is there, which cannot be this.
+constexpr std::uint32_t kRankedLayersMarker = ~std::uint32_t{0};
+
+constexpr ImageSlot kFormat3SlotCount = 256;
+struct Format3Layer {
+  std::uint64_t id = 0;
+  std::uint32_t number = 0;
+  std::uint32_t row_count = 0;
+  std::array<std::uint8_t, kFormat3SlotCount / 8> viewer_bits{};
+
+  [[nodiscard]] bool has_viewer(ImageSlot slot) const {
+    return (viewer_bits[slot / 8] >> slot % 8 & 1U) != 0;
+  }
+};
+
+}  // namespace
 
 const Layer& Lineage::get_layer(std::uint32_t number) const {
   return *std::ranges::lower_bound(layers_, number, {}, &Layer::number);
@@ -21,10 +41,8 @@ Layer& Lineage::access_layer(std::uint32_t number) {
 
 ImageView Lineage::find_image(SnapshotId id) {
   if (id == kOriginSnapshotId) return origin_;
-  for (const auto& [slot, image] : images_) {
-    if (image.snapshot.id == id && !image.is_deleted) return {this, slot};
-  }
-  return {};
+  const auto entry = live_slots_.find(id);
+  return entry == live_slots_.end() ? View() : View{this, entry->second};
 }
 
 // Admission counts the rows of a lineage without images as free.
@@ -35,10 +53,34 @@ std::uint64_t Lineage::count_pinned_rows() const {
          (slot == kHeadSlot ? image.counts.row_chunk_count : 0);
 }
 
+// Each space report asks this for the origin of every clone, so it must not visit all layers.
+std::uint64_t Lineage::count_exclusive_rows(std::vector<ImageRank> ranks) const {
+  const auto get_first_viewer = [this](std::uint32_t index) {
+    return layers_[index].viewers.first;
+  };
+  if (layer_order_.empty()) {
+    layer_order_.resize(layers_.size());
+    std::iota(layer_order_.begin(), layer_order_.end(), 0);
+    std::ranges::sort(layer_order_, {}, get_first_viewer);
+  }
+  std::ranges::sort(ranks);
+  ImageSet images;
+  for (const ImageRank rank : ranks) images.add_range(ImageRange::make_single(rank));
+  std::uint64_t row_count = 0;
+  for (const ImageRange range : images.get_ranges()) {
+    for (auto index = std::ranges::lower_bound(layer_order_, range.first, {}, get_first_viewer);
+         index != layer_order_.end() && get_first_viewer(*index) < range.end; ++index) {
+      const Layer& layer = layers_[*index];
+      if (!layer.viewers.is_empty() && layer.viewers.end <= range.end) row_count += layer.row_count;
+    }
+  }
+  return row_count;
+}
+
 std::uint64_t Lineage::count_revert_pinned_rows(ImageSlot source) const {
   std::uint64_t released_count = images_.at(source).counts.row_chunk_count;
-  for (const Layer& layer : layers_)
-    released_count += layer.viewers == ImageSet().set(kHeadSlot) ? layer.row_count : 0;
+  const ImageRange head = ImageRange::make_single(ranks_[kHeadSlot]);
+  for (const Layer& layer : layers_) released_count += layer.viewers == head ? layer.row_count : 0;
   const std::uint64_t count = images_.at(kHeadSlot).counts.row_chunk_count;
   return count - std::min(count, released_count);
 }
@@ -46,12 +88,12 @@ std::uint64_t Lineage::count_revert_pinned_rows(ImageSlot source) const {
 void Lineage::count_unviewed_rows() {
   unviewed_row_count_ = first_unviewed_chunk_ = 0;
   for (const Layer& layer : layers_)
-    unviewed_row_count_ += layer.viewers.none() ? layer.row_count : 0;
+    unviewed_row_count_ += layer.viewers.is_empty() ? layer.row_count : 0;
 }
 
 Lineage::RowMap::const_iterator Lineage::find_unviewed_row() {
   auto entry = rows_.lower_bound({first_unviewed_chunk_});
-  while (get_layer(entry->first.layer_number).viewers.any()) ++entry;
+  while (!get_layer(entry->first.layer_number).viewers.is_empty()) ++entry;
   first_unviewed_chunk_ = entry->first.chunk_index;
   return entry;
 }
@@ -63,11 +105,12 @@ void Lineage::free_unviewed_row() {
   free_row(key.chunk_index, index);
 }
 
-ImageSet Lineage::list_live_snapshots() const {
-  ImageSet snapshots;
-  for (const auto& [slot, image] : images_)
-    snapshots[slot] = slot != kHeadSlot && !image.is_deleted;
-  return snapshots;
+ImageSet Lineage::list_all_but_live_snapshots() const {
+  std::vector<ImageRank> snapshot_ranks;
+  for (const auto& [id, slot] : live_slots_) {
+    if (slot != kHeadSlot) snapshot_ranks.push_back(ranks_[slot]);
+  }
+  return ImageSet::make_complement(std::move(snapshot_ranks));
 }
 
 void Lineage::count_empty_row(const Row& row, int sign) {
@@ -76,18 +119,20 @@ void Lineage::count_empty_row(const Row& row, int sign) {
 }
 
 void Lineage::count_covered_rows(std::uint32_t chunk_index) {
-  count_covered_rows(chunk_index, list_chunk_rows(chunk_index), list_live_snapshots());
+  count_covered_rows(chunk_index, list_chunk_rows(chunk_index), list_all_but_live_snapshots());
 }
 
 void Lineage::count_covered_rows(std::uint32_t chunk_index, const ChunkRows& rows,
-                                 const ImageSet& snapshots) {
+                                 const ImageSet& others) {
   std::uint32_t count = 0;
-  ImageSet covered;
+  ImageSet covered = others;
   for (const ChunkRow& row : rows) {
-    const ImageSet viewers = get_layer(row.key.layer_number).viewers & snapshots;
-    if (viewers.any() && (viewers & ~covered).none() && table_.get_row(row.index).written_mask != 0)
+    const ImageRange viewers = get_layer(row.key.layer_number).viewers;
+    if (others.count_missing(viewers) > 0 && covered.count_missing(viewers) == 0 &&
+        table_.get_row(row.index).written_mask != 0) {
       ++count;
-    covered |= viewers;
+    }
+    covered.add_range(viewers);
   }
   if (const auto previous = covered_row_counts_.extract(chunk_index))
     covered_row_count_ -= previous.mapped();
@@ -96,24 +141,25 @@ void Lineage::count_covered_rows(std::uint32_t chunk_index, const ChunkRows& row
 }
 
 SnapshotSizes Lineage::compute_snapshot_sizes() const {
-  const ImageSet snapshots = list_live_snapshots();
+  const ImageSet others = list_all_but_live_snapshots();
   std::uint64_t held_count = 0;
   std::uint64_t unshared_count = 0;
   for (const Layer& layer : layers_) {
     const auto empty = empty_row_counts_.find(layer.id);
     const std::uint64_t count =
         layer.row_count - (empty != empty_row_counts_.end() ? empty->second : 0);
-    if ((layer.viewers & snapshots).any()) {
+    if (others.count_missing(layer.viewers) > 0) {
       held_count += count;
-    } else if (layer.viewers[kHeadSlot]) {
+    } else if (layer.viewers.contains(ranks_[kHeadSlot])) {
       unshared_count += count;
     }
   }
   const std::uint64_t covered_count = std::min(held_count, covered_row_count_);
   // A copy also stores the origin's chunks that a snapshot reads and the head has replaced.
   std::uint64_t replaced_count = 0;
-  for (const auto& [slot, image] : images_) {
-    if (!snapshots[slot] || origin_.lineage == nullptr) continue;
+  for (const auto& [id, slot] : live_slots_) {
+    if (slot == kHeadSlot || origin_.lineage == nullptr) continue;
+    const Image& image = images_.at(slot);
     const std::uint32_t head_count = images_.at(kHeadSlot).counts.row_chunk_count;
     replaced_count = std::max<std::uint64_t>(
         replaced_count, std::min(head_count - std::min(head_count, image.counts.row_chunk_count),
@@ -136,12 +182,12 @@ std::uint64_t Lineage::count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks
       return entry != rows_.end() && entry->first.chunk_index == chunk_index;
     };
     for (ImageSet hidden; is_in_chunk(); ++entry) {
-      const ImageSet& viewers = get_layer(entry->first.layer_number).viewers;
-      if (viewers[slot]) {
-        ++((viewers & ~hidden).reset(slot).none() ? exclusive_count : shared_count);
+      const ImageRange viewers = get_layer(entry->first.layer_number).viewers;
+      if (viewers.contains(ranks_[slot])) {
+        ++(hidden.count_missing(viewers) == 1 ? exclusive_count : shared_count);
         break;
       }
-      if (!table_.get_row(entry->second).inherits) hidden |= viewers;
+      if (!table_.get_row(entry->second).inherits) hidden.add_range(viewers);
     }
     if (chunk_index + 1 == chunks.end) break;
     if (is_in_chunk()) ++entry;
@@ -178,17 +224,35 @@ Sequence Lineage::find_block_version(ImageSlot slot, std::uint64_t offset) {
 
 void Lineage::add_head(View origin) {
   Image& head = images_[kHeadSlot];
+  ranks_ = {0};
+  live_slots_[SnapshotId()] = kHeadSlot;
   origin_ = origin;
   if (origin.lineage == nullptr) return;
   ++origin.get_image().clone_count;
   head.counts.data_chunk_count = origin.get_image().counts.data_chunk_count;
 }
 
+void Lineage::insert_rank(ImageSlot slot, ImageSlot source) {
+  const ImageRank source_rank = ranks_[source];
+  for (ImageRank& rank : ranks_) rank += rank != kNoRank && rank > source_rank ? 1 : 0;
+  for (Layer& layer : layers_) layer.viewers.insert_rank_after(source_rank);
+  ranks_[slot] = source_rank + 1;
+  layer_order_.clear();
+}
+
+void Lineage::erase_rank(ImageSlot slot) {
+  const ImageRank erased_rank = std::exchange(ranks_[slot], kNoRank);
+  for (ImageRank& rank : ranks_) rank -= rank != kNoRank && rank > erased_rank ? 1 : 0;
+  for (Layer& layer : layers_) layer.viewers.erase_rank(erased_rank);
+  layer_order_.clear();
+}
+
 void Lineage::add_snapshot(ImageSlot source, StoredSnapshot snapshot) {
-  ImageSlot slot = kHeadSlot + 1;
-  while (images_.contains(slot)) ++slot;
+  const auto slot = static_cast<ImageSlot>(std::ranges::find(ranks_, kNoRank) - ranks_.begin());
+  if (slot == ranks_.size()) ranks_.push_back(kNoRank);
+  insert_rank(slot, source);
+  live_slots_[snapshot.id] = slot;
   images_[slot] = {.snapshot = std::move(snapshot), .counts = images_.at(source).counts};
-  for (Layer& layer : layers_) layer.viewers.set(slot, layer.viewers[source]);
   if (source == kHeadSlot && covered_row_count_ > 0) add_unscanned_chunks(kAllChunks);
 }
 
@@ -196,14 +260,23 @@ void Lineage::revert_head(ImageSlot source, Sequence version) {
   ImageCounts& counts = images_.at(kHeadSlot).counts;
   counts = images_.at(source).counts;
   counts.version_floor = version;
-  for (Layer& layer : layers_) layer.viewers.set(kHeadSlot, layer.viewers[source]);
+  erase_rank(kHeadSlot);
+  insert_rank(kHeadSlot, source);
   count_unviewed_rows();
+  add_unscanned_chunks(kAllChunks);
+}
+
+void Lineage::mark_deleted(ImageSlot slot) {
+  Image& image = images_.at(slot);
+  image.is_deleted = true;
+  live_slots_.erase(image.snapshot.id);
   add_unscanned_chunks(kAllChunks);
 }
 
 void Lineage::remove_image(ImageSlot slot) {
   images_.erase(slot);
-  for (Layer& layer : layers_) layer.viewers.reset(slot);
+  erase_rank(slot);
+  while (!ranks_.empty() && ranks_.back() == kNoRank) ranks_.pop_back();
   if (images_.empty()) origin_ = {};
   count_unviewed_rows();
   add_unscanned_chunks(kAllChunks);
@@ -284,12 +357,12 @@ Lineage::TopRow Lineage::find_top_row(ImageSlot slot, std::uint32_t chunk_index)
   ImageSet hidden;
   for (auto entry = rows_.lower_bound({chunk_index});
        entry != rows_.end() && entry->first.chunk_index == chunk_index; ++entry) {
-    const ImageSet& viewers = get_layer(entry->first.layer_number).viewers;
-    if (viewers[slot]) {
-      top = {entry->second, true, (viewers & ~hidden).reset(slot).none()};
+    const ImageRange viewers = get_layer(entry->first.layer_number).viewers;
+    if (viewers.contains(ranks_[slot])) {
+      top = {entry->second, true, hidden.count_missing(viewers) == 1};
       break;
     }
-    if (!table_.get_row(entry->second).inherits) hidden |= viewers;
+    if (!table_.get_row(entry->second).inherits) hidden.add_range(viewers);
   }
   if (!top.index && origin_.lineage != nullptr) {
     top.index = origin_.lineage->find_top_row(origin_.slot, chunk_index).index;
@@ -311,8 +384,9 @@ RowIndex Lineage::begin_change(ImageSlot slot, std::uint32_t chunk_index, const 
     if (!top.has_data) table_.reuse_row(index);
   } else {
     owner_.make_room_for_row();
-    const ImageSet viewers = ImageSet().set(slot);
+    const ImageRange viewers = ImageRange::make_single(ranks_[slot]);
     const Layer* main_layer = find_main_layer(viewers);
+    if (main_layer == nullptr) layer_order_.clear();
     Layer& layer = main_layer != nullptr
                        ? access_layer(main_layer->number)
                        : layers_.emplace_back(Layer{owner_.allocate_id(),
@@ -378,9 +452,9 @@ Lineage::ChunkRows Lineage::take_chunk_rows(RowMap::const_iterator& entry) const
   ImageSet hidden;
   for (const std::uint32_t chunk_index = entry->first.chunk_index;
        entry != rows_.end() && entry->first.chunk_index == chunk_index; ++entry) {
-    const ImageSet& viewers = get_layer(entry->first.layer_number).viewers;
-    rows.push_back({entry->first, entry->second, viewers & ~hidden});
-    if (!table_.get_row(entry->second).inherits) hidden |= viewers;
+    const ImageRange viewers = get_layer(entry->first.layer_number).viewers;
+    rows.push_back({entry->first, entry->second, hidden.count_missing(viewers)});
+    if (!table_.get_row(entry->second).inherits) hidden.add_range(viewers);
   }
   return rows;
 }
@@ -395,19 +469,28 @@ std::optional<Fold> Lineage::find_fold(std::uint32_t chunk_index) const {
   return find_fold(list_chunk_rows(chunk_index));
 }
 
-// The readers of a row that inherits also read the next row that any of them reads.
+// The readers of a row that inherits also read the next row that its viewers see, so the two rows
+// have the same readers if they have equally many. Returns the fold with the newest upper row.
 std::optional<Fold> Lineage::find_fold(const ChunkRows& rows) const {
-  for (const auto* upper = rows.begin(); upper != rows.end(); ++upper) {
-    if (!table_.get_row(upper->index).inherits) continue;
-    const auto* lower = std::find_if(upper + 1, rows.end(), [&](const ChunkRow& row) {
-      return (row.readers & upper->readers).any();
-    });
-    if (lower != rows.end() &&
-        (lower->readers == upper->readers || is_bug_injected("fold_shared_row"))) {
-      return Fold{upper->key.chunk_index, upper->index, lower->index};
+  if (rows.size() < 2) return std::nullopt;
+  // By their first viewer, the rows that inherit and whose next row has not come yet.
+  absl::btree_map<ImageRank, const ChunkRow*> uppers;
+  std::optional<Fold> fold;
+  const ChunkRow* newest_upper = rows.end();
+  for (const ChunkRow& row : rows) {
+    const ImageRange viewers = get_layer(row.key.layer_number).viewers;
+    for (auto entry = uppers.lower_bound(viewers.first);
+         entry != uppers.end() && entry->first < viewers.end; entry = uppers.erase(entry)) {
+      const ChunkRow* upper = entry->second;
+      if (upper < newest_upper &&
+          (upper->reader_count == row.reader_count || is_bug_injected("fold_shared_row"))) {
+        newest_upper = upper;
+        fold = {row.key.chunk_index, upper->index, row.index};
+      }
     }
+    if (row.reader_count > 0 && table_.get_row(row.index).inherits) uppers[viewers.first] = &row;
   }
-  return std::nullopt;
+  return fold;
 }
 
 std::uint64_t Lineage::get_folded_blocks(const Fold& fold, bool moves_up) const {
@@ -430,7 +513,7 @@ void Lineage::fold_rows(const Fold& fold, bool moves_up, const BlockUpdate& upda
   free_unread_rows(fold.chunk_index);
 }
 
-const Layer* Lineage::find_main_layer(const ImageSet& viewers) const {
+const Layer* Lineage::find_main_layer(ImageRange viewers) const {
   const Layer* main_layer = nullptr;
   for (const Layer& layer : layers_) {
     if (layer.viewers == viewers &&
@@ -442,9 +525,14 @@ const Layer* Lineage::find_main_layer(const ImageSet& viewers) const {
 }
 
 absl::btree_map<std::uint32_t, std::uint32_t> Lineage::map_redundant_layers() const {
+  absl::flat_hash_map<std::pair<ImageRank, ImageRank>, const Layer*> main_layers(layers_.size());
+  for (const Layer& layer : layers_) {
+    const Layer*& main_layer = main_layers[{layer.viewers.first, layer.viewers.end}];
+    if (main_layer == nullptr || layer.row_count > main_layer->row_count) main_layer = &layer;
+  }
   absl::btree_map<std::uint32_t, std::uint32_t> numbers;
   for (const Layer& layer : layers_) {
-    const Layer* main_layer = find_main_layer(layer.viewers);
+    const Layer* main_layer = main_layers.at({layer.viewers.first, layer.viewers.end});
     if (main_layer != &layer) numbers[layer.number] = main_layer->number;
   }
   return numbers;
@@ -452,7 +540,7 @@ absl::btree_map<std::uint32_t, std::uint32_t> Lineage::map_redundant_layers() co
 
 Lineage::Garbage Lineage::scan_chunks(ChunkRange chunks, std::size_t row_limit,
                                       std::size_t fold_limit) {
-  const ImageSet snapshots = list_live_snapshots();
+  const ImageSet others = list_all_but_live_snapshots();
   const auto redundant_layers = map_redundant_layers();
   Garbage garbage{.end_chunk = chunks.end};
   std::size_t row_count = 0;
@@ -464,12 +552,12 @@ Lineage::Garbage Lineage::scan_chunks(ChunkRange chunks, std::size_t row_limit,
     }
     const ChunkRows rows = take_chunk_rows(entry);
     row_count += rows.size();
-    count_covered_rows(rows.front().key.chunk_index, rows, snapshots);
+    count_covered_rows(rows.front().key.chunk_index, rows, others);
     const std::optional<Fold> fold = find_fold(rows);
     if (fold) garbage.folds.push_back(*fold);
     for (const ChunkRow& row : rows) {
       garbage.needs_collection |=
-          row.readers.none() || (!fold && redundant_layers.contains(row.key.layer_number));
+          row.reader_count == 0 || (!fold && redundant_layers.contains(row.key.layer_number));
     }
   }
   return garbage;
@@ -509,7 +597,7 @@ void Lineage::move_row(const ChunkRow& row, std::uint32_t layer_number) {
 
 void Lineage::free_unread_rows(std::uint32_t chunk_index) {
   for (const ChunkRow& row : list_chunk_rows(chunk_index)) {
-    if (row.readers.none()) free_row(chunk_index, row.index);
+    if (row.reader_count == 0) free_row(chunk_index, row.index);
   }
 }
 
@@ -526,8 +614,10 @@ void Lineage::free_row(std::uint32_t chunk_index, RowIndex index) {
 
 void Lineage::release_layer_row(std::uint32_t number) {
   Layer& layer = access_layer(number);
-  if (layer.viewers.none()) --unviewed_row_count_;
-  if (--layer.row_count == 0) layers_.erase(layers_.begin() + (&layer - layers_.data()));
+  if (layer.viewers.is_empty()) --unviewed_row_count_;
+  if (--layer.row_count > 0) return;
+  layers_.erase(layers_.begin() + (&layer - layers_.data()));
+  layer_order_.clear();
 }
 
 void Lineage::add_unscanned_chunks(ChunkRange chunks) {
@@ -542,7 +632,9 @@ void Lineage::add_unscanned_chunks(ChunkRange chunks) {
 void Lineage::encode(std::string& output) const {
   append_value(output, origin_.lineage == nullptr ? LineageId() : origin_.lineage->id_);
   append_value(output, origin_.slot);
+  append_value(output, kRankedLayersMarker);
   append_array(output, layers_);
+  append_array(output, ranks_);
   append_value(output, static_cast<std::uint32_t>(images_.size()));
   for (const auto& [slot, image] : images_) {
     append_value(output, slot);
@@ -553,17 +645,12 @@ void Lineage::encode(std::string& output) const {
   }
 }
 
-bool Lineage::decode(Decoder& decoder) {
-  LineageId origin_id = 0;
+bool Lineage::decode_images(Decoder& decoder) {
   std::uint32_t image_count = 0;
-  if (!decoder.read_value(origin_id) || !decoder.read_value(origin_.slot) ||
-      !decoder.read_array(layers_) || !decoder.read_value(image_count) ||
-      !std::ranges::is_sorted(layers_, std::less_equal(), &Layer::number)) {
-    return false;
-  }
+  if (!decoder.read_value(image_count)) return false;
   for (; image_count > 0; --image_count) {
     ImageSlot slot = 0;
-    if (!decoder.read_value(slot) || slot > kMaxSnapshotCount) return false;
+    if (!decoder.read_value(slot) || slot >= ranks_.size()) return false;
     Image& image = images_[slot];
     std::uint8_t is_deleted = 0;
     if (!decoder.read_value(image.counts) ||
@@ -572,6 +659,64 @@ bool Lineage::decode(Decoder& decoder) {
       return false;
     }
     image.is_deleted = is_deleted != 0;
+    if (!image.is_deleted && !live_slots_.emplace(image.snapshot.id, slot).second) return false;
+  }
+  return true;
+}
+
+// The viewers of a layer see the same older layers, so sorting the images by the layers that they
+// see, oldest first, makes them consecutive.
+bool Lineage::decode_format3_layers_and_images(Decoder& decoder) {
+  std::vector<Format3Layer> layers;
+  ranks_.assign(kFormat3SlotCount, kNoRank);
+  if (!decoder.read_array(layers) || !decode_images(decoder)) return false;
+  std::vector<ImageSlot> slots;
+  for (const auto& [slot, image] : images_) slots.push_back(slot);
+  ranks_.resize(slots.empty() ? 0 : slots.back() + 1);
+  ranks_.shrink_to_fit();
+  std::ranges::stable_sort(slots, [&](ImageSlot left, ImageSlot right) {
+    const auto layer = std::ranges::find_if(layers, [&](const Format3Layer& other) {
+      return other.has_viewer(left) != other.has_viewer(right);
+    });
+    return layer != layers.end() && layer->has_viewer(right);
+  });
+  for (ImageRank rank = 0; rank < slots.size(); ++rank) ranks_[slots[rank]] = rank;
+  for (const Format3Layer& layer : layers) {
+    ImageRange viewers;
+    for (ImageRank rank = 0; rank < slots.size(); ++rank) {
+      if (!layer.has_viewer(slots[rank])) continue;
+      if (viewers.is_empty()) viewers = {rank, rank};
+      if (viewers.end++ != rank) return false;
+    }
+    layers_.push_back({layer.id, layer.number, layer.row_count, viewers});
+  }
+  return true;
+}
+
+bool Lineage::has_valid_ranks() const {
+  std::vector<bool> is_used(images_.size());
+  for (ImageSlot slot = 0; slot < ranks_.size(); ++slot) {
+    const ImageRank rank = ranks_[slot];
+    if (rank == kNoRank && !images_.contains(slot)) continue;
+    if (!images_.contains(slot) || rank >= is_used.size() || is_used[rank]) return false;
+    is_used[rank] = true;
+  }
+  return std::ranges::all_of(layers_, [&](const Layer& layer) {
+    return layer.viewers == ImageRange() ||
+           (layer.viewers.first < layer.viewers.end && layer.viewers.end <= images_.size());
+  });
+}
+
+bool Lineage::decode(Decoder& decoder) {
+  LineageId origin_id = 0;
+  if (!decoder.read_value(origin_id) || !decoder.read_value(origin_.slot)) return false;
+  const bool is_decoded =
+      decoder.skip_value(kRankedLayersMarker)
+          ? decoder.read_array(layers_) && decoder.read_array(ranks_) && decode_images(decoder)
+          : decode_format3_layers_and_images(decoder);
+  if (!is_decoded || !has_valid_ranks() ||
+      !std::ranges::is_sorted(layers_, std::less_equal(), &Layer::number)) {
+    return false;
   }
   // No clone has a head as its origin.
   if (origin_.slot == kHeadSlot) return true;
@@ -588,7 +733,7 @@ bool Lineage::decode(Decoder& decoder) {
 void Lineage::adopt_format2_rows() {
   is_of_format2_ = true;
   add_head({});
-  layers_.push_back({.id = id_, .viewers = ImageSet().set(kHeadSlot)});
+  layers_.push_back({.id = id_, .viewers = ImageRange::make_single(ranks_[kHeadSlot])});
 }
 
 bool Lineage::load_row(std::uint32_t layer_number, RowIndex index, const Row& row) {
@@ -616,7 +761,7 @@ bool Lineage::finish_loading() {
   count_unviewed_rows();
   std::uint64_t row_count = 0;
   for (const Layer& layer : layers_) row_count += layer.row_count;
-  if (layers_.size() > 1 || (!layers_.empty() && layers_.front().viewers.none())) {
+  if (layers_.size() > 1 || (!layers_.empty() && layers_.front().viewers.is_empty())) {
     add_unscanned_chunks(kAllChunks);
   }
   return row_count == rows_.size() && row_count == loaded_rows.size();

@@ -5,7 +5,6 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
-#include <bitset>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -16,16 +15,16 @@
 #include "storage/engine/block_versions.h"
 #include "storage/engine/chunk_table.h"
 #include "storage/engine/encoding.h"
+#include "storage/engine/image_set.h"
 
 namespace bulkhead::storage {
 
 class LineageTable;
 
 using LineageId = std::uint64_t;
-// The index of an image in its lineage.
+// Identifies an image in its lineage. Unlike its rank, it never changes.
 using ImageSlot = std::uint32_t;
 inline constexpr ImageSlot kHeadSlot = 0;
-using ImageSet = std::bitset<kMaxSnapshotCount + 1>;
 // The version of all that a clone has from its origin.
 inline constexpr Sequence kOriginVersion(1);
 
@@ -48,7 +47,7 @@ struct Layer {
   std::uint64_t id = 0;  // Unique in the store.
   std::uint32_t number = 0;
   std::uint32_t row_count = 0;
-  ImageSet viewers;
+  ImageRange viewers;
 };
 
 struct ChunkRange {
@@ -123,6 +122,12 @@ class Lineage {
   [[nodiscard]] const std::map<ImageSlot, Image>& get_images() const { return images_; }
   [[nodiscard]] const std::vector<Layer>& get_layers() const { return layers_; }
   [[nodiscard]] const Layer& get_layer(std::uint32_t number) const;
+  [[nodiscard]] ImageRank get_rank(ImageSlot slot) const { return ranks_[slot]; }
+  [[nodiscard]] bool is_viewer(ImageSlot slot, std::uint32_t layer_number) const {
+    return get_layer(layer_number).viewers.contains(ranks_[slot]);
+  }
+  // By snapshot id, the images that are not deleted. The head has id 0.
+  [[nodiscard]] const auto& get_live_slots() const { return live_slots_; }
   // The snapshot of which this is a clone. Its lineage is null if there is none.
   [[nodiscard]] const View& get_origin() const { return origin_; }
   [[nodiscard]] std::size_t compute_clone_depth() const {
@@ -137,6 +142,8 @@ class Lineage {
   void free_unviewed_row();
   // The rows with a viewer that the head's provisioned size does not cover.
   [[nodiscard]] std::uint64_t count_pinned_rows() const;
+  // The rows that would have no viewer left without these images.
+  [[nodiscard]] std::uint64_t count_exclusive_rows(std::vector<ImageRank> ranks) const;
   [[nodiscard]] SnapshotSizes compute_snapshot_sizes() const;
   // What a revert to `source` adds to the pinned rows.
   [[nodiscard]] std::uint64_t count_revert_pinned_rows(ImageSlot source) const;
@@ -151,7 +158,7 @@ class Lineage {
       Lineage& lineage = *view.lineage;
       for (auto entry = lineage.rows_.lower_bound({chunk_index});
            entry != lineage.rows_.end() && entry->first.chunk_index == chunk_index; ++entry) {
-        if (!lineage.get_layer(entry->first.layer_number).viewers[view.slot]) continue;
+        if (!lineage.is_viewer(view.slot, entry->first.layer_number)) continue;
         if (!function(lineage, entry->second) || !table_.get_row(entry->second).inherits) return;
       }
     }
@@ -163,9 +170,11 @@ class Lineage {
   [[nodiscard]] Sequence find_block_version(ImageSlot slot, std::uint64_t offset);
 
   void add_head(View origin);
-  // Adds an image that shares everything with `source`. Requires a free slot.
+  // Adds an image that shares everything with `source`.
   void add_snapshot(ImageSlot source, StoredSnapshot snapshot);
   void revert_head(ImageSlot source, Sequence version);
+  void mark_deleted(ImageSlot slot);
+  // Requires that the image is marked as deleted.
   void remove_image(ImageSlot slot);
   void lower_version_floor(Sequence limit);
 
@@ -200,11 +209,11 @@ class Lineage {
   [[nodiscard]] bool finish_loading();
 
  private:
-  // A row of one chunk, and the images that read it.
+  // A row of one chunk.
   struct ChunkRow {
     RowKey key;
     RowIndex index = 0;
-    ImageSet readers;
+    std::uint32_t reader_count = 0;  // The viewers from which no newer row hides it.
   };
   using ChunkRows = absl::InlinedVector<ChunkRow, 2>;
   struct LoadedRow {
@@ -220,12 +229,19 @@ class Lineage {
   };
 
   Layer& access_layer(std::uint32_t number);
+  // Gives `slot`, which has no rank, the one after that of `source`, and so the same layers.
+  void insert_rank(ImageSlot slot, ImageSlot source);
+  void erase_rank(ImageSlot slot);
+  [[nodiscard]] bool decode_images(Decoder& decoder);
+  // For format 3, whose layers have one bit for each slot.
+  [[nodiscard]] bool decode_format3_layers_and_images(Decoder& decoder);
+  [[nodiscard]] bool has_valid_ranks() const;
   // Advances `entry` to the next chunk.
   [[nodiscard]] ChunkRows take_chunk_rows(RowMap::const_iterator& entry) const;
   [[nodiscard]] ChunkRows list_chunk_rows(std::uint32_t chunk_index) const;
   [[nodiscard]] std::optional<Fold> find_fold(const ChunkRows& rows) const;
   // The largest layer with these viewers, which takes the rows of the others.
-  [[nodiscard]] const Layer* find_main_layer(const ImageSet& viewers) const;
+  [[nodiscard]] const Layer* find_main_layer(ImageRange viewers) const;
   // The number of that layer, for each layer that is not it.
   [[nodiscard]] absl::btree_map<std::uint32_t, std::uint32_t> map_redundant_layers() const;
   TopRow find_top_row(ImageSlot slot, std::uint32_t chunk_index);
@@ -242,11 +258,11 @@ class Lineage {
   void release_layer_row(std::uint32_t number);
   void count_unviewed_rows();
   RowMap::const_iterator find_unviewed_row();
-  [[nodiscard]] ImageSet list_live_snapshots() const;
+  // The head and the deleted snapshots.
+  [[nodiscard]] ImageSet list_all_but_live_snapshots() const;
   // Adds `sign` to its layer's count of rows without data, if the row is one.
   void count_empty_row(const Row& row, int sign);
-  void count_covered_rows(std::uint32_t chunk_index, const ChunkRows& rows,
-                          const ImageSet& snapshots);
+  void count_covered_rows(std::uint32_t chunk_index, const ChunkRows& rows, const ImageSet& others);
   void count_covered_rows(std::uint32_t chunk_index);
 
   LineageId id_;
@@ -257,6 +273,10 @@ class Lineage {
   std::vector<LoadedRow> loaded_rows_;  // Until finish_loading().
   std::vector<Layer> layers_;           // By number. None is empty.
   std::map<ImageSlot, Image> images_;
+  absl::InlinedVector<ImageRank, 2> ranks_;  // By slot. A free one has kNoRank.
+  absl::btree_map<SnapshotId, ImageSlot> live_slots_;
+  // The indexes in `layers_`, by first viewer. It is built on demand, and emptied by any change.
+  mutable std::vector<std::uint32_t> layer_order_;
   View origin_;
   std::uint64_t unviewed_row_count_ = 0;
   std::uint32_t first_unviewed_chunk_ = 0;  // No earlier chunk has such a row.

@@ -21,8 +21,7 @@ Lineage& LineageTable::create_lineage(ImageView origin) {
 }
 
 void LineageTable::delete_image(ImageView view) {
-  view.get_image().is_deleted = true;
-  view.lineage->add_unscanned_chunks(kAllChunks);
+  view.lineage->mark_deleted(view.slot);
   while (view.get_image().is_deleted && view.get_image().clone_count == 0) {
     const ImageView origin = view.lineage->get_origin();
     const bool is_last = view.lineage->get_images().size() == 1;
@@ -52,22 +51,25 @@ std::int64_t LineageTable::count_unpinned_rows(std::span<const Lineage* const> l
   std::int64_t row_count = 0;
   for (auto& [key, deletion] : deletions) {
     const Lineage& lineage = *deletion.lineage;
-    ImageSet kept_images;
-    for (const auto& [slot, image] : lineage.get_images()) {
-      kept_images[slot] = image.clone_count > deletion.deleted_clone_counts[slot] ||
-                          (!deletion.deletes_replica && !image.is_deleted);
+    const auto& images = lineage.get_images();
+    std::vector<ImageRank> removed_ranks;
+    for (const auto& [slot, clone_count] : deletion.deleted_clone_counts) {
+      const Image& image = images.at(slot);
+      if (image.clone_count == clone_count && (image.is_deleted || deletion.deletes_replica))
+        removed_ranks.push_back(lineage.get_rank(slot));
     }
-    // The head's provisioned size no longer covers its rows.
     if (deletion.deletes_replica) {
+      for (const auto& [id, slot] : lineage.get_live_slots()) {
+        if (images.at(slot).clone_count == 0) removed_ranks.push_back(lineage.get_rank(slot));
+      }
+      // The head's provisioned size no longer covers its rows.
       row_count -=
           static_cast<std::int64_t>(lineage.get_rows().size() - lineage.get_unviewed_row_count() -
                                     lineage.count_pinned_rows());
     }
-    for (const Layer& layer : lineage.get_layers()) {
-      if (layer.viewers.any() && (layer.viewers & kept_images).none()) row_count += layer.row_count;
-    }
+    row_count += static_cast<std::int64_t>(lineage.count_exclusive_rows(removed_ranks));
     if (const ImageView& origin = lineage.get_origin();
-        kept_images.none() && origin.lineage != nullptr)
+        removed_ranks.size() == images.size() && origin.lineage != nullptr)
       ++add_deletion(*origin.lineage).deleted_clone_counts[origin.slot];
   }
   return row_count;

@@ -382,8 +382,9 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
 
   [[nodiscard]] std::vector<StoredSnapshot> list_snapshots(PairId id) const override {
     std::vector<StoredSnapshot> snapshots;
-    for (const auto& [slot, image] : catalog_.get_replica(id).lineage->get_images()) {
-      if (slot != kHeadSlot && !image.is_deleted) snapshots.push_back(image.snapshot);
+    const Lineage& lineage = *catalog_.get_replica(id).lineage;
+    for (const auto& [snapshot_id, slot] : lineage.get_live_slots()) {
+      if (slot != kHeadSlot) snapshots.push_back(lineage.get_images().at(slot).snapshot);
     }
     std::ranges::sort(snapshots, {}, [](const StoredSnapshot& snapshot) {
       return std::pair(snapshot.sequence, snapshot.id);
@@ -479,10 +480,14 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
 
   [[nodiscard]] std::uint64_t count_unshared_rows(ImageId id, SnapshotId other_id) const override {
     const ImageView image = catalog_.get_image(id);
-    const ImageSlot other_slot = catalog_.get_image({id.pair_id, other_id}).slot;
+    const ImageRank rank = image.lineage->get_rank(image.slot);
+    const ImageRank other_rank =
+        image.lineage->get_rank(catalog_.get_image({id.pair_id, other_id}).slot);
     std::uint64_t row_count = 0;
-    for (const Layer& layer : image.lineage->get_layers())
-      row_count += layer.viewers[image.slot] != layer.viewers[other_slot] ? layer.row_count : 0;
+    for (const Layer& layer : image.lineage->get_layers()) {
+      if (layer.viewers.contains(rank) != layer.viewers.contains(other_rank))
+        row_count += layer.row_count;
+    }
     return row_count;
   }
 

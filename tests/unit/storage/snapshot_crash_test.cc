@@ -33,11 +33,12 @@ using Images = std::map<ImageId, std::shared_ptr<const ModelImage>>;
 
 class SnapshotWorkload {
  public:
-  explicit SnapshotWorkload(std::uint64_t seed)
+  explicit SnapshotWorkload(std::uint64_t seed, std::uint64_t extra_chunk_count = 0)
       : random_(seed),
         max_chunk_count_(random_.draw_between(1, 8)),
         pause_probability_(random_.draw_fraction()),
-        store_(max_chunk_count_ * random_.draw_between(2, 24) * kChunkSize, seed) {
+        store_((max_chunk_count_ * random_.draw_between(2, 24) + extra_chunk_count) * kChunkSize,
+               seed) {
     store_.medium.get_options().latency.spike_probability = 0.02;
     store_.medium.get_options().latency.max_spike = microseconds(20'000);
   }
@@ -52,6 +53,46 @@ class SnapshotWorkload {
     }
     if (violation_.empty() && recover()) check_final_space();
     return violation_;
+  }
+
+  // One replica gets `count` deleted snapshots with clones, between writes, reverts and crashes.
+  std::string run_with_deleted_origins(std::uint64_t count) {
+    const PairId source(100);
+    if (!recover()) return violation_;
+    add_replica(history_.back(), source, std::nullopt, random_.draw_between(1, 12));
+    store_.flush();
+    for (std::uint64_t index = 1; index <= count && violation_.empty(); ++index) {
+      Images model = history_.back();
+      const auto record_state = [&] { history_.push_back(model); };
+      const ImageId first_snapshot = model.upper_bound(source) == model.end()
+                                         ? ImageId(source)
+                                         : model.upper_bound(source)->first;
+      if (first_snapshot.pair_id == source && first_snapshot.snapshot_id != 0 &&
+          random_.draw_chance(0.3)) {
+        random_.draw_chance(0.8) ? revert_replica(model, first_snapshot)
+                                 : delete_image(model, first_snapshot);
+        record_state();
+      }
+      if (random_.draw_chance(0.8)) change_blocks(model, source);
+      record_state();
+      create_snapshot(model, source);
+      record_state();
+      const ImageId snapshot(source, SnapshotId(last_tag_));
+      if (!require(model.contains(snapshot), "a snapshot was refused")) break;
+      add_replica(model, PairId(source + index), snapshot, 0);
+      record_state();
+      if (random_.draw_chance(0.9)) delete_image(model, snapshot);
+      record_state();
+      if (random_.draw_chance(0.2)) {
+        store_.world.run_for(random_.draw_duration({}, seconds(1)));
+        store_->flush([this, index = history_.size() - 1] { flushed_index_ = index; });
+      }
+      if (index % 100 != 0) continue;
+      store_.lose_power();
+      recover();
+    }
+    store_.kill();
+    return violation_.empty() ? run_with_crashes() : violation_;
   }
 
   std::string run_with_read_errors() {
@@ -303,9 +344,14 @@ class SnapshotWorkload {
   void create_replica(Images& model, std::optional<ImageId> origin) {
     const PairId id(random_.draw_between(1, 5));
     if (model.contains(id)) return;
+    add_replica(model, id, origin,
+                origin ? 0 : random_.draw_between(1, max_chunk_count_ * kBlocksPerChunk));
+  }
+
+  void add_replica(Images& model, PairId id, std::optional<ImageId> origin,
+                   std::uint64_t block_count) {
     ModelImage head;
-    head.blocks = origin ? model[*origin]->blocks
-                         : Tags(random_.draw_between(1, max_chunk_count_ * kBlocksPerChunk));
+    head.blocks = origin ? model[*origin]->blocks : Tags(block_count);
     head.snapshot.sequence = Sequence(origin ? 1 : 0);
     head.versions.assign(head.blocks.size(), head.snapshot.sequence);
     const std::uint64_t size = head.blocks.size() * kBlockSize;
@@ -360,7 +406,15 @@ class SnapshotWorkload {
       store_->delete_snapshot(id);
       return static_cast<void>(model.erase(id));
     }
+    const std::uint64_t releasable_bytes = store_->compute_releasable_bytes({&id.pair_id, 1});
+    const std::uint64_t free_bytes = store_->get_free_bytes();
+    // Without other images, the rows that await a fold are not counted.
+    const bool is_exact = !store_->list_snapshots(id.pair_id).empty() ||
+                          model.contains({id.pair_id, kOriginSnapshotId});
     store_->delete_replica(id.pair_id);
+    const std::uint64_t released_bytes = store_->get_free_bytes() - free_bytes;
+    require(is_exact ? released_bytes == releasable_bytes : released_bytes >= releasable_bytes,
+            "wrong releasable bytes");
     std::erase_if(model, [&](const auto& entry) { return entry.first.pair_id == id.pair_id; });
   }
 
@@ -434,6 +488,15 @@ std::string find_snapshot_violation(SnapshotScenario scenario,
 TEST(SnapshotCrashTest, RecoversAPrefixOfAllImagesAndFreesTheirSpace) {
   EXPECT_EQ(find_snapshot_violation(&SnapshotWorkload::run_with_crashes, kIsSanitized ? 50 : 250),
             "");
+}
+
+TEST(SnapshotCrashTest, RecoversHundredsOfDeletedSnapshotsThatHaveClones) {
+  spdlog::set_level(spdlog::level::err);
+  constexpr std::uint64_t kCloneCount = 400;
+  for (std::uint64_t seed = 1; seed <= (kIsSanitized ? 1 : 8); ++seed) {
+    EXPECT_EQ(SnapshotWorkload(seed, 2 * kCloneCount).run_with_deleted_origins(kCloneCount), "")
+        << seed;
+  }
 }
 
 TEST(SnapshotCrashTest, FoldsLoseNothingToTransientReadErrors) {

@@ -12,6 +12,12 @@ constexpr ByteRange kSourceBlocks{0, kSourceChunkCount* kChunkSize};
 
 ImageId make_snapshot_id(std::uint64_t number) { return {kSource, SnapshotId(number)}; }
 
+std::uint32_t read_manifest_size(SimulatedStore& store) {
+  const auto& block = *store.medium.get_image().at(0);
+  return decode_superblock({reinterpret_cast<const char*>(block.data()), block.size()})
+      ->manifest_size;
+}
+
 // The source is full of blocks with the tag 1, and has the sequence number 8.
 class SnapshotTest : public testing::Test {
  protected:
@@ -221,15 +227,49 @@ TEST_F(SnapshotTest, RefusesSnapshotsAndClonesBeyondTheLimits) {
   EXPECT_TRUE(absl::IsResourceExhausted(store_->clone_replica(origin, PairId(9), 4 * kMiB, "")));
 }
 
+// Alternating reverts make the viewers of a layer as scattered in time as they can be.
+TEST(DeletedOriginTest, ThousandsTakeNoSnapshotsFromTheVolumeAndFitTheirManifestBudget) {
+  constexpr std::uint64_t kCloneCount = 3000;
+  SimulatedStore store(3 * kCloneCount * kChunkSize);
+  ASSERT_TRUE(store.open().ok());
+  ASSERT_TRUE(store->create_replica(kSource, 2 * kBlockSize, "").ok());
+  for (Tag tag = 1; tag <= 2; ++tag) {
+    store.write(kSource, 0, {tag});
+    ASSERT_TRUE(store->create_snapshot(make_snapshot_id(tag), "").ok());
+  }
+  for (Tag tag = 10; tag < 10 + kCloneCount; ++tag) {
+    ASSERT_TRUE(store->revert_replica(make_snapshot_id(1 + tag % 2)).ok());
+    store.write(kSource, kBlockSize, {tag});
+    ASSERT_TRUE(store->create_snapshot(make_snapshot_id(tag), std::string(256, 'm')).ok()) << tag;
+    ASSERT_TRUE(store->clone_replica(make_snapshot_id(tag), PairId(tag), 2 * kBlockSize, "").ok());
+    store->delete_snapshot(make_snapshot_id(tag));
+    store->commit(kSource, store->find_replica(kSource)->last_sequence);
+  }
+  for (std::uint64_t number = 3; number <= kMaxSnapshotCount; ++number)
+    ASSERT_TRUE(store->create_snapshot(make_snapshot_id(100'000 + number), "").ok());
+  EXPECT_TRUE(absl::IsOutOfRange(store->create_snapshot(make_snapshot_id(3), "")));
+  store.run_until_idle();
+  constexpr std::uint64_t kCloneEntrySize = 128;
+  EXPECT_LT(read_manifest_size(store),
+            kCloneCount * (Geometry::kSnapshotEntrySize + kCloneEntrySize));
+
+  ASSERT_TRUE(store.restart().ok());
+  for (Tag tag = 10; tag < 10 + kCloneCount; ++tag) {
+    ASSERT_EQ(store.read(PairId(tag), 0, 2), (Tags{1 + tag % 2, tag}));
+    store->delete_replica(PairId(tag));
+  }
+  store.run_until_idle();
+  EXPECT_EQ(store->get_pinned_bytes(), 2 * kChunkSize);
+  EXPECT_EQ(store.read(make_snapshot_id(1), 0, 2), (Tags{1, 0}));
+}
+
 // Layers must not accumulate, or the manifest would outgrow its slot.
 TEST_F(SnapshotTest, RotatingSnapshotsKeepsTheManifestSmall) {
   const PairId id(4);
   ASSERT_TRUE(store_->create_replica(id, 200 * kChunkSize, "").ok());
   const auto get_manifest_size = [&] {
     store_.run_until_idle();
-    const auto& block = *store_.medium.get_image().at(0);
-    return decode_superblock({reinterpret_cast<const char*>(block.data()), block.size()})
-        ->manifest_size;
+    return read_manifest_size(store_);
   };
   const std::uint32_t initial_size = get_manifest_size();
   for (std::uint64_t number = 1; number < 200; ++number) {
