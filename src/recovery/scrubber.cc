@@ -130,7 +130,10 @@ bool Scrubber::advance_audit() {
 }
 
 void Scrubber::advance_pass() {
-  if (!pass_) pass_ = Walk{};
+  if (!pass_) {
+    pass_ = Walk{};
+    store_.scrub_metadata();
+  }
   const auto& replicas = replicas_.get_replicas();
   for (auto entry = replicas.lower_bound(pass_->id); entry != replicas.end(); ++entry) {
     const auto& [id, replica] = *entry;

@@ -288,6 +288,8 @@ class Store {
   // The scrubber's progress, in at most 256 bytes.
   [[nodiscard]] virtual const std::string& get_scrub_state() const = 0;
   virtual void set_scrub_state(std::string state) = 0;
+  // Verifies the store's own metadata in the background, and replaces a damaged copy from memory.
+  virtual void scrub_metadata() = 0;
   // An exception to the prefix that a crash keeps. It is durable before the damaged batch is
   // gone, and stays set, across restarts too, until it is cleared.
   [[nodiscard]] virtual const std::optional<LogDamage>& get_log_damage() const = 0;

@@ -116,9 +116,10 @@ void CheckpointPlanner::count_changes() {
     const OverlayPage* overlay_page = overlay_.find_page(page);
     const bool is_dense = change.block_count >= kDensePageBlockCount;
     // Recovery applies summaries to pages that are on the disk, so a new page is always written.
-    if (overlay_page == nullptr ? is_dense || generation.is_light || change.block_count == 0 ||
-                                      !state_.table_directory.contains(page)
-                                : is_dense && change.block_count >= overlay_page->entry_count) {
+    if (changed.needs_rewrite ||
+        (overlay_page == nullptr ? is_dense || generation.is_light || change.block_count == 0 ||
+                                       !state_.table_directory.contains(page)
+                                 : is_dense && change.block_count >= overlay_page->entry_count)) {
       merge_page(page);
     }
   }

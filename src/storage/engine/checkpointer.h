@@ -28,6 +28,9 @@ class Checkpointer {
   // Starts a checkpoint, unless one is running or the oldest generation is not ready. Call it
   // whenever `durable_batch` grows.
   void try_start(std::uint64_t durable_batch);
+  [[nodiscard]] bool is_running() const {
+    return generation_ != nullptr || is_writing_second_copies_;
+  }
   // Stores StoreState::abandoned_lineage_ids without a checkpoint, and needs no free space for it.
   void rewrite_superblock(Callback on_durable);
 

@@ -53,6 +53,7 @@ struct ChangedPage {
   // knows the extents.
   std::shared_ptr<const TablePage> content;
   std::uint32_t stored_block_count = 0;  // At least the number of dirty blocks.
+  bool needs_rewrite = false;            // A summary does not suffice.
 
   [[nodiscard]] bool has_row(std::uint32_t offset) const {
     return (row_mask[offset / 64] >> offset % 64 & 1U) != 0;
@@ -166,6 +167,11 @@ class ChunkTable {
   void set_block(RowIndex index, DirtyBlock block);
   // Replaces the whole chunk with the content of a directly written extent.
   void set_extent(RowIndex index, ExtentIndex extent, std::span<const Checksum> checksums);
+
+  // Has the open generation's checkpoint write both copies of the page.
+  void request_rewrite(std::uint32_t page) {
+    get_open_generation().table_pages[page].needs_rewrite = true;
+  }
 
   // Returns kNoExtent if no extent is available for a direct write.
   ExtentIndex allocate_direct_extent();

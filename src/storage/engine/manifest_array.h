@@ -52,6 +52,11 @@ class ManifestArray {
   ChangedBlock take_changed_block();
   void encode(std::string& output) const;
 
+  // Of the full blocks, as the last checkpoint that wrote each found it.
+  [[nodiscard]] const std::vector<Checksum>& get_block_checksums() const { return checksums_; }
+  // Returns false if the next checkpoint writes the block anyway.
+  bool request_rewrite(std::size_t block) { return changed_blocks_.insert(block).second; }
+
   // Format 2 has all values in the root, after a count that this can never be.
   static constexpr std::uint32_t kMarker = ~std::uint32_t{0};
   // Reads what follows the marker. Recovery then calls load_block() for each stored block.

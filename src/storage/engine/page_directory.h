@@ -15,6 +15,9 @@ namespace bulkhead::storage {
 // the page, so that a lost or misdirected write is detected.
 class PageDirectory {
  public:
+  // A page's checksum and slot, which changes whenever the page is replaced.
+  using Entry = std::uint32_t;
+
   PageDirectory(std::uint64_t area_offset, std::uint64_t page_limit, std::uint64_t array_offset)
       : area_offset_(area_offset),
         page_limit_(page_limit),
@@ -22,6 +25,9 @@ class PageDirectory {
 
   // No page at or above this index was ever written.
   [[nodiscard]] std::uint32_t get_page_count() const { return entries_.count_values<Entry>(); }
+  [[nodiscard]] Entry get_entry(std::uint32_t page) const {
+    return entries_.get_value<Entry>(page);
+  }
   [[nodiscard]] bool contains(std::uint32_t page) const { return get_entry(page) != 0; }
   [[nodiscard]] std::uint32_t get_slot(std::uint32_t page) const { return get_entry(page) & 1U; }
   [[nodiscard]] std::uint64_t get_slot_offset(std::uint32_t page, std::uint32_t slot) const {
@@ -53,11 +59,6 @@ class PageDirectory {
   }
 
  private:
-  using Entry = std::uint32_t;
-
-  [[nodiscard]] Entry get_entry(std::uint32_t page) const {
-    return entries_.get_value<Entry>(page);
-  }
   static Entry make_entry(std::string_view content, std::uint32_t slot) {
     return (compute_checksum(content) & ~1U) | slot;
   }

@@ -15,6 +15,7 @@
 #include "storage/engine/discarder.h"
 #include "storage/engine/fail_stop_disk.h"
 #include "storage/engine/log_writer.h"
+#include "storage/engine/metadata_scrubber.h"
 #include "storage/engine/pool_member.h"
 #include "storage/engine/recovery.h"
 #include "storage/engine/row_collector.h"
@@ -99,6 +100,8 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
                      try_checkpoint();
                      collector_.schedule_step();
                    }),
+        metadata_scrubber_(runtime, disk_, *state_, checkpointer_,
+                           [this] { request_checkpoint(); }),
         generation_timer_(runtime),
         drain_timer_(runtime) {
     if (is_read_only_) return;
@@ -107,7 +110,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     }
     discarder_.start();
     for (const PairId id : discarder_.list_abandoned_replicas()) DiskStore::delete_replica(id);
-    if (state_->log_end.log_area_offset > 0 || has_overlay()) start_generation_timer();
+    if (state_->log_end.log_area_offset > 0 || has_overlay()) request_checkpoint();
     try_checkpoint();
     collector_.schedule_step();
   }
@@ -174,6 +177,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   void set_scrub_state(std::string state) override {
     submit_record({.type = RecordType::kSetScrubState, .metadata = std::move(state)});
   }
+  void scrub_metadata() override { metadata_scrubber_.start_pass(); }
   [[nodiscard]] const std::optional<LogDamage>& get_log_damage() const override {
     return catalog_.get_log_damage();
   }
@@ -577,7 +581,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     record.batch_number = batch_number;
     table_.set_abandonment(discarder_.decide_abandonment(record));
     catalog_.apply_record(std::move(record));
-    if (!generation_timer_.is_pending()) start_generation_timer();
+    request_checkpoint();
     collector_.schedule_step();
     return batch_number;
   }
@@ -690,7 +694,8 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     }
   }
 
-  void start_generation_timer() {
+  void request_checkpoint() {
+    if (generation_timer_.is_pending()) return;
     generation_timer_.start(kMaxGenerationAge, [this] { end_old_generation(); });
   }
 
@@ -717,12 +722,13 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   // The checkpoint of a light generation merges part of the overlay, so an idle store ends one
   // generation after another until the overlay is empty.
   void finish_checkpoint() {
+    metadata_scrubber_.finish_checkpoint();
     if (pool_member_) pool_member_->finish_checkpoint();
     log_.schedule_write();
     try_checkpoint();
     collector_.schedule_step();
     if (!has_overlay() || table_.get_sealed_generation_count() > 0) return;
-    if (!generation_timer_.is_pending()) start_generation_timer();
+    request_checkpoint();
     if (!was_generation_light_) return;
     const Duration pause =
         std::max(kMinDrainPause, kDrainPauseFactor * (runtime_.get_time() - generation_end_time_));
@@ -754,6 +760,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   Callback evict_replica_ = [] {};
   std::optional<PoolMember> pool_member_;
   Discarder discarder_;
+  MetadataScrubber metadata_scrubber_;
   // The batch that created each replica, if that was since the start.
   absl::flat_hash_map<PairId, std::uint64_t> creation_batches_;
   Timer generation_timer_;

@@ -87,6 +87,83 @@ TEST_F(MetadataDamageTest, OpeningRestoresADamagedCopy) {
   }
 }
 
+TEST_F(MetadataDamageTest, ScrubOfIntactMetadataWritesNothing) {
+  const std::uint64_t write_count = store_.medium.get_counters().write_count;
+  store_->scrub_metadata();
+  store_.run_until_idle();
+  EXPECT_EQ(store_.medium.get_counters().write_count, write_count);
+}
+
+TEST_F(MetadataDamageTest, ScrubReplacesBothCopies) {
+  for (const auto& offsets :
+       {std::array<std::uint64_t, 2>{0, kBlockSize},
+        {geometry_.get_manifest_offset(0), geometry_.get_manifest_offset(1)},
+        {get_table_slot_offset(0) + kBlockSize, get_table_slot_offset(1) + kBlockSize}}) {
+    for (const bool is_unreadable : {false, true}) {
+      for (const std::uint64_t offset : offsets)
+        is_unreadable ? store_.medium.make_unreadable(offset) : zero_block(offset);
+      store_->scrub_metadata();
+      store_.run_until_idle();
+      ASSERT_TRUE(store_.restart().ok()) << offsets[0];
+      EXPECT_EQ(count_lost_chunks(kBadBlock), 0);
+    }
+  }
+}
+
+TEST_F(MetadataDamageTest, ScrubReplacesOneCopyBeforeTheOtherIsDamaged) {
+  for (const std::uint64_t slot : {0, 1, 1, 0}) {
+    zero_block(get_table_slot_offset(slot));
+    store_->scrub_metadata();
+    store_.run_until_idle();
+    zero_block(get_table_slot_offset(1 - slot));
+    ASSERT_TRUE(store_.restart().ok()) << slot;
+  }
+}
+
+// Its pages are in the overlay, which a busy store does not merge.
+TEST_F(MetadataDamageTest, ScrubOfABusyStoreReplacesATablePageAndSurvivesAPowerLoss) {
+  sim::Random random(1);
+  const auto write_for = [&](Duration duration) {
+    for (; duration > Duration::zero(); duration -= std::chrono::milliseconds(1)) {
+      store_.write(kId, random.draw_below(kChunkCount) * kChunkSize + kBlockSize, {1000});
+      store_->commit(kId, store_->find_replica(kId)->last_sequence);
+      store_.world.run_for(std::chrono::milliseconds(1));
+    }
+  };
+  for (int round = 0; round < 20; ++round) {
+    write_for(std::chrono::milliseconds(500));
+    zero_block(get_table_slot_offset(round % 2));
+    store_->scrub_metadata();
+    write_for(std::chrono::milliseconds(1500));
+    zero_block(get_table_slot_offset(1 - round % 2));
+    store_->scrub_metadata();
+    write_for(random.draw_duration({}, std::chrono::seconds(1)));
+    ASSERT_TRUE(store_.restart().ok()) << round;
+    ASSERT_EQ(count_lost_chunks(kBadBlock), 0);
+  }
+}
+
+TEST(DirectoryDamageTest, ScrubReplacesBothCopiesOfADirectoryBlock) {
+  constexpr std::uint64_t kRowCount = kBlockSize / sizeof(Checksum) * kRowsPerChecksumPage;
+  const Geometry geometry = Geometry::compute(kRowCount * kChunkSize);
+  SimulatedStore store(geometry.capacity);
+  ASSERT_TRUE(store.open().ok());
+  ASSERT_TRUE(store->create_replica(PairId(1), geometry.capacity, "").ok());
+  for (std::uint64_t i = 0; i < kRowCount; ++i) {
+    store.write(PairId(1), i * kChunkSize, {1});
+    store->commit(PairId(1), Sequence(i + 1));
+  }
+  for (int i = 0; i < 10; ++i) store.run_until_idle();
+  for (const std::uint64_t slot : {0, 1}) {
+    store.medium.corrupt_block(geometry.get_manifest_offset(slot) +
+                               geometry.get_manifest_layout().checksum_directory_offset);
+  }
+  store->scrub_metadata();
+  store.run_until_idle();
+  ASSERT_TRUE(store.restart().ok());
+  EXPECT_EQ(store.read(PairId(1), 0, 1), Tags{1});
+}
+
 TEST_F(MetadataDamageTest, SalvagesAllButATablePageWithoutACopy) {
   store_.lose_power();
   for (const std::uint64_t slot : {0, 1}) zero_block(get_table_slot_offset(slot));
