@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMaxFetchCount = 4;
 constexpr std::size_t kMaxSnapshotLabelSize = 160;  // As snapshot.proto states.
 constexpr Duration kStagedOriginLifetime = std::chrono::minutes(1);
+constexpr Duration kStagingRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kMinFetchRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxFetchRetryDelay = std::chrono::seconds(10);
 // Each attempt at a repair reads the whole snapshot, and a block may be bad on every holder.
@@ -87,6 +88,7 @@ void SnapshotManager::apply_plan(const pb::SnapshotPlan& plan) {
 // The cut lies in a replica of its own, which no service but this one and the reporter knows.
 void SnapshotManager::stage_origin(const pb::OriginRequest& request) {
   const PairId id(request.cut_id());
+  staging_timers_.erase(id);
   if (id == 0 || replicas_.find_replica(id) != nullptr || request.size_bytes() > kMaxVolumeSize)
     return;
   if (request.is_withdrawn()) {
@@ -100,6 +102,11 @@ void SnapshotManager::stage_origin(const pb::OriginRequest& request) {
     record.set_is_staged_origin(true);
     if (!context_.space.make_room(round_up(request.size_bytes(), kChunkSize)) ||
         !context_.store.create_replica(id, request.size_bytes(), record.SerializeAsString()).ok()) {
+      // The controller's next request would come after the pool has taken the space back.
+      if (context_.store.is_awaiting_space()) {
+        staging_timers_.try_emplace(id, context_.runtime)
+            .first->second.start(kStagingRetryInterval, [this, request] { stage_origin(request); });
+      }
       return;
     }
     // A snapshot with the sequence number 0 lets the replica be unreserved without being evictable.

@@ -56,6 +56,7 @@ class SnapshotManager {
   PeerLinks& links_;
   absl::AnyInvocable<bool()> has_lease_;
   std::map<PairId, Goal> goals_;
+  std::map<PairId, Timer> staging_timers_;  // Of the origins that wait for the space pool.
   std::deque<PairId> queued_ids_;
   std::map<PairId, SnapshotFetch> fetches_;
 };

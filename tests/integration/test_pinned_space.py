@@ -133,3 +133,14 @@ def test_events_name_a_wait_for_snapshot_space(start_cluster):
     events = list_events(cluster, "--volume", "db")
     assert "snapshot_space" in {event["cause"] for event in events}
     assert "slow_member" not in {event["cause"] for event in list_long_stalls()}
+
+
+def test_further_holders_of_a_snapshot_take_the_space_of_other_shards(start_cluster):
+    cluster = start_cluster(servers_per_zone=6, server_capacity="1GiB", shards=4)
+    cluster.create_volume("image", 400 * MIB)
+    write_range(connect_nbd(cluster.attach_volume("image")), BLOCK)
+    cluster.cli.run("snapshot", "create", "image@base")
+    for name in ("first", "second", "third"):  # The image's servers have room for one.
+        cluster.cli.run("volume", "create", name, "--zone", "a", "--from-snapshot", "image@base",
+                        "--timeout", "20s", "--retries", 100)
+        assert read_range(connect_nbd(cluster.attach_volume(name)), len(BLOCK)) == BLOCK
