@@ -100,8 +100,9 @@ Status run_disk_show(const Arguments& arguments) {
   json disk = describe_label(path, content.label);
   disk["error"] = content.first_error.ok() ? json() : json(get_message(content.first_error));
   disk["replicas"] = json::array();
-  for (const PairId id : content.pair_ids) {
-    disk["replicas"].push_back(format_volume_id(get_volume_id(id)));
+  for (const auto& [store_id, metadata] : content.replicas) {
+    if (const std::optional<PairId> id = find_stored_pair_id(store_id, metadata))
+      disk["replicas"].push_back(format_volume_id(get_volume_id(*id)));
   }
   return print_result(arguments, disk, format_disk_content);
 }

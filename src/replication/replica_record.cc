@@ -56,4 +56,11 @@ bool is_disposable_replica(const std::string& encoded_record) {
   return decide_disposal(facts) == Disposal::kDelete;
 }
 
+std::optional<PairId> find_stored_pair_id(PairId store_id, const std::string& encoded_record) {
+  pb::ReplicaRecord record;
+  if (!record.ParseFromString(encoded_record)) return store_id;
+  if (record.is_staged_origin()) return std::nullopt;
+  return record.is_set_aside() ? PairId(record.config().volume_id()) : store_id;
+}
+
 }  // namespace bulkhead

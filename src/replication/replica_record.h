@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "common/status.h"
+#include "common/types.h"
 #include "protocol/node_state.pb.h"
 
 namespace bulkhead {
@@ -23,5 +25,9 @@ std::string encode_record(const pb::ReplicaRecord& record);
 // Whether the encoded record is of a cached copy, a standby or an unfinished copy, which its node
 // may evict at any time and no command can read.
 bool is_disposable_replica(const std::string& encoded_record);
+
+// The pair whose data the store's replica holds. An origin that was fetched for future clones
+// belongs to none.
+std::optional<PairId> find_stored_pair_id(PairId store_id, const std::string& encoded_record);
 
 }  // namespace bulkhead

@@ -37,8 +37,8 @@ Result<DiskContent> read_content(const std::shared_ptr<const DiskFile>& file,
     content.first_error.Update(store.status());
     if (!store.ok()) continue;
     for (const PairId id : (*store)->list_replicas()) {
-      if (!is_omitted || !is_omitted((*store)->find_replica(id)->metadata))
-        content.pair_ids.push_back(id);
+      const std::string& metadata = (*store)->find_replica(id)->metadata;
+      if (!is_omitted || !is_omitted(metadata)) content.replicas.emplace_back(id, metadata);
     }
   }
   return content;
@@ -54,12 +54,12 @@ Status check_no_copy_is_lost(const std::shared_ptr<const DiskFile>& file,
                       "volume of the disk's zone is healthy.",
                       get_message(error));
   }
-  if (content->pair_ids.empty()) return {};
+  if (content->replicas.empty()) return {};
   return make_error(StatusCode::kFailedPrecondition,
                     "nothing was erased: {0} may hold a last copy (replica count: {1})\nStart its "
                     "server and run `bulkhead server drain`, which removes each replica once that "
                     "is safe. `bulkhead disk show {0}` lists them.",
-                    file->path.string(), content->pair_ids.size());
+                    file->path.string(), content->replicas.size());
 }
 
 // The kernel writes the zeros itself if the device has no command for that.

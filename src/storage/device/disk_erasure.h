@@ -13,8 +13,9 @@ namespace bulkhead {
 
 struct DiskContent {
   DiskLabel label;
-  std::vector<PairId> pair_ids;  // Of every replica that could be read, complete or not.
-  Status first_error;            // If a shard could not be read, and so may hold any replica.
+  // The id and the metadata of every replica that could be read, complete or not.
+  std::vector<std::pair<PairId, std::string>> replicas;
+  Status first_error;  // If a shard could not be read, and so may hold any replica.
 };
 
 // Selects replicas by their metadata. An empty one selects none.

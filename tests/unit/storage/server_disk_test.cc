@@ -155,7 +155,9 @@ TEST_F(ServerDiskTest, KeepsTheShardsBehindALostLabel) {
   spec_.shard_count = 2;
   ASSERT_TRUE(relabel_disk(spec_, false).ok());
   EXPECT_EQ(open_server_disk(spec_).value().label.node_ids, label_.node_ids);
-  EXPECT_EQ(inspect_disk(spec_.path).value().pair_ids, std::vector{PairId(7)});
+  const auto replicas = inspect_disk(spec_.path).value().replicas;
+  ASSERT_EQ(replicas.size(), 1);
+  EXPECT_EQ(replicas[0].first, PairId(7));
 }
 
 TEST_F(ServerDiskTest, RefusesAZeroedOrSubstitutedShard) {
@@ -229,7 +231,7 @@ TEST_F(ServerDiskTest, ErasesAReplicaOrForeignDataOnlyIfForced) {
   expect_refusal("not a Bulkhead disk");
   ASSERT_TRUE(erase_disk(spec_.path, true).ok());
   ASSERT_TRUE(format_disk(spec_).ok());
-  EXPECT_TRUE(inspect_disk(spec_.path).value().pair_ids.empty());
+  EXPECT_TRUE(inspect_disk(spec_.path).value().replicas.empty());
 }
 
 }  // namespace
