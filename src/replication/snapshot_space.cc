@@ -1,5 +1,6 @@
 #include "replication/snapshot_space.h"
 
+#include "protocol/segment_layout.h"
 #include "protocol/snapshot_space_limits.h"
 
 namespace bulkhead {
@@ -57,11 +58,27 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_own_revert(
       replicas_.get_snapshots().find_snapshot({replica.get_id(), SnapshotId(record.snapshot_id())});
   if (held != nullptr && held->is_damaged()) return pb::SNAPSHOT_NOT_HELD;
   const pb::SnapshotRefusal refusal = replicas_.check_revert(replica, record);
+  Account& account = get_account(replica);
+  account.revert_lacking_bytes = 0;
+  if (refusal == pb::SNAPSHOT_NOT_HELD) return refusal;
+  const std::uint64_t own_bytes = replicas_.compute_revert_bytes(replica, record);
+  std::uint64_t other_bytes = 0;
+  if (record.refusal() == pb::SNAPSHOT_CHECK_PASSED) {
+    account.checked_volume_id = get_owner_id(replica.get_config());
+    other_bytes =
+        store_.publish_demand(*account.checked_volume_id, {record.revert_number(), own_bytes});
+  }
+  // A revert keeps its space while it waits for its peer. To wait for space that another shard
+  // keeps could therefore deadlock with a revert that has the opposite order on the peer's disk.
+  if (refusal == pb::SNAPSHOT_NO_SPACE)
+    other_bytes = std::max(other_bytes, store_.get_disk_space().other_granted_bytes);
+  if (refusal == pb::SNAPSHOT_NO_SPACE || other_bytes > 0) {
+    const std::uint64_t needed_bytes = own_bytes + other_bytes;
+    account.revert_lacking_bytes =
+        needed_bytes - std::min(needed_bytes, replicas_.compute_unreserved_bytes());
+  }
+  if (account.revert_lacking_bytes > 0) return pb::SNAPSHOT_NO_SPACE;
   if (refusal == pb::SNAPSHOT_NO_SPACE && store_.is_awaiting_space()) return std::nullopt;
-  const std::uint64_t needed_bytes =
-      refusal == pb::SNAPSHOT_NO_SPACE ? replicas_.compute_revert_bytes(replica, record) : 0;
-  get_account(replica).revert_lacking_bytes =
-      needed_bytes - std::min(needed_bytes, replicas_.compute_unreserved_bytes());
   return refusal;
 }
 
@@ -236,6 +253,7 @@ void SnapshotSpace::update_replica(PairId id) {
   if (found == accounts_.end() || replicas_.find_pairing(id, found->second.pairing_id) != nullptr)
     return;
   release_grant(found->second, found->second.granted_bytes);
+  if (const auto volume_id = found->second.checked_volume_id) store_.publish_demand(*volume_id, {});
   accounts_.erase(found);
   ++generation_;
 }

@@ -59,6 +59,7 @@ class SnapshotSpace {
     bool is_mirror = false;
     std::uint64_t granted_bytes = 0;  // What is left of them.
     std::uint64_t revert_lacking_bytes = 0;
+    std::optional<VolumeId> checked_volume_id;  // See Store::publish_demand().
     // The rest is the primary's.
     std::uint64_t low_watermark = 0;  // It asks again below this.
     std::optional<pb::SpaceRequest> pending_request;

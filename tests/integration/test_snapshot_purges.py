@@ -58,9 +58,9 @@ def write_two_snapshots(cluster, api):
     cluster.cli.run("volume", "detach", "db")
 
 
-@pytest.mark.parametrize("segment_size", [0, 8 * MIB])
-def test_revert_purges_a_deleted_volume(start_cluster, segment_size):
-    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB", shards=1)
+@pytest.mark.parametrize("segment_size, shard_count", [(0, 1), (8 * MIB, 1), (8 * MIB, 2)])
+def test_revert_purges_a_deleted_volume(start_cluster, segment_size, shard_count):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB", shards=shard_count)
     api = RetryingApi.load(cluster.config_path)
     api.call("POST", VOLUMES,
              {"name": "db", "size_bytes": 16 * MIB, "segment_size_bytes": segment_size})
@@ -73,6 +73,27 @@ def test_revert_purges_a_deleted_volume(start_cluster, segment_size):
     assert list_deleted_names(cluster) == {"newer"}
     content = read_range(connect_nbd(cluster.attach_volume("db")), 16 * MIB)
     assert content == generate_data(MIB, MIB) + bytes(15 * MIB)
+
+
+@pytest.mark.parametrize("deleted_size, live_size", [(MIB, 100 * MIB), (3 * MIB, 103 * MIB)])
+def test_revert_of_segments_that_fit_only_separately_changes_nothing(
+        start_cluster, deleted_size, live_size):
+    """The disk has 10 or 5 MiB unreserved. The deleted volume is enough for one segment only."""
+    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB", shards=2)
+    api = RetryingApi.load(cluster.config_path)
+    api.call("POST", VOLUMES, {"name": "db", "size_bytes": 16 * MIB, "segment_size_bytes": 8 * MIB})
+    cluster.create_volume("live", live_size - 4 * MIB)
+    cluster.create_volume("deleted", deleted_size)
+    write_two_snapshots(cluster, api)
+    handle = connect_nbd(cluster.attach_volume("live"))
+    write_range(handle, generate_data(4 * MIB))
+    api.call("POST", f"{VOLUMES}/live/snapshots", {"name": "first"})
+    write_range(handle, generate_data(4 * MIB, 1))
+    api.call("DELETE", f"{VOLUMES}/deleted")
+    assert not is_accepted(api, f"{VOLUMES}/db/snapshots/first/revert")
+    assert list_deleted_names(cluster) == {"deleted"}
+    content = read_range(connect_nbd(cluster.attach_volume("db")), 16 * MIB)
+    assert content == generate_data(16 * MIB, 16 * MIB)
 
 
 def test_revert_that_only_one_member_could_fit_purges_nothing(start_cluster):
