@@ -155,8 +155,8 @@ void PurgeSelector::add_deleted_copy(VolumeId volume_id, std::uint64_t size_byte
   if (selected_ids_.contains(volume_id)) return;
   bool has_target = false;
   for (Disk& disk : disks_) {
-    if (!is_target(disk, source_racks)) continue;
-    if (disk.free_bytes >= size_bytes &&
+    if (!disk.takes_replicas || source_racks.contains(disk.rack)) continue;
+    if (is_target(disk, source_racks) && disk.free_bytes >= size_bytes &&
         free_bytes_ >= size_bytes + get_capacity_share(kWriterReserve))
       return set_free_bytes(disk, disk.free_bytes - size_bytes);
     has_target = true;

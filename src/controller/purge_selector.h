@@ -41,7 +41,7 @@ class PurgeSelector {
   bool add_copy(VolumeId pair_id, std::uint64_t size_bytes,
                 const std::set<std::string_view>& source_racks);
   // For a copy of the soft-deleted volume itself: selects that volume if servers could take the
-  // copy, and none has the room beside kWriterReserve.
+  // copy, and none outside its spread group has the room beside kWriterReserve.
   void add_deleted_copy(VolumeId volume_id, std::uint64_t size_bytes,
                         const std::set<std::string_view>& source_racks);
   // Each in another rack. The two members are on `holder_ids` if they fit there, and otherwise need

@@ -304,6 +304,7 @@ void VolumePurger::select_for_copies(PurgeSelector& selector, bool is_for_delete
   for (const pb::RecoveryEntry& entry : status_.entries()) {
     const pb::VolumeRecord* pair = zone_.volumes.find(VolumeId(entry.volume_id()));
     if ((entry.reason() != "no_space" && entry.reason() != "space_reserved" &&
+         entry.reason() != "spread_group" &&
          (entry.reason() != "making_room" || is_for_deleted_volumes)) ||
         (entry.purpose() != "remirror" && entry.purpose() != "drain") || pair == nullptr ||
         pair->is_deleted() || is_soft_deleted(*pair) != is_for_deleted_volumes) {

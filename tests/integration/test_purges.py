@@ -171,6 +171,22 @@ def test_drain_purges_only_the_deleted_volumes_that_cannot_move(start_cluster):
     assert len(list_deleted_names(cluster)) in (2, 3)  # A fourth would fill both servers.
 
 
+@pytest.mark.parametrize("deleted_name", ["blocker", "drained"])
+def test_drain_does_not_wait_for_a_deleted_volume_of_a_spread_group(start_cluster, deleted_name):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="64MiB")
+    for name, servers in (("drained", SERVERS[:2]), ("blocker", SERVERS[2:])):
+        with limit_placement(cluster, servers):
+            cluster.cli.run("volume", "create", name, "--zone", "a", "--spread-group", "db",
+                            "--size", MIB)
+    cluster.create_volume("other", MIB)
+    for name in ("other", deleted_name):
+        cluster.cli.run("volume", "delete", name)
+    cluster.cli.run("server", "drain", SERVERS[0], "--zone", "a", "--no-wait")
+    wait_until(lambda: list_servers(cluster)[SERVERS[0]]["provisioned_bytes"] == 0,
+               "the drain has finished", 25)
+    assert list_deleted_names(cluster) == {"other"}
+
+
 def create_with_standby(cluster, name, size, standby):
     return cluster.cli.run("volume", "create", name, "--zone", "a", "--size", size,
                            "--standby", standby)
