@@ -62,9 +62,9 @@ class BudgetChecker {
   void check_grants() {
     pb::NodeReport report;
     for (const auto& server : zone_.get_servers()) {
-      const Node* node = server->get_node();
-      if (node != nullptr && !may_hold_expired_grant(*server))
-        node->get_copies().fill_report(report);
+      if (may_hold_expired_grant(*server)) continue;
+      for (const Shard* shard : server->list_shards())
+        shard->get_node()->get_copies().fill_report(report);
     }
     std::uint64_t rate = 0;
     for (const pb::CopyReport& copy : report.copies()) rate += copy.bytes_per_second();

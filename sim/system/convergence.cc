@@ -13,10 +13,10 @@ namespace {
 std::optional<Violation> check_member(const Zone& zone, const pb::VolumeRecord& record,
                                       NodeId node_id) {
   const ServerHost& server = zone.get_server(node_id);
-  Node* node = server.get_node();
-  const Replica* replica = node != nullptr && node->get_replicas().get_node_id() == node_id
-                               ? node->get_replicas().find_replica(PairId(record.volume_id()))
-                               : nullptr;
+  const Shard* shard = server.find_shard(node_id);
+  const Replica* replica =
+      shard != nullptr ? shard->get_node()->get_replicas().find_replica(PairId(record.volume_id()))
+                       : nullptr;
   if (replica != nullptr && replica->is_paired() &&
       replica->get_config().version() == record.version()) {
     return std::nullopt;
@@ -58,18 +58,19 @@ std::uint64_t compute_reachable_bytes(const storage::Catalog& catalog,
 
 // A Store does not tell which rows its replicas share, so this recovers a copy of the disk, in a
 // separate world.
-Result<std::uint64_t> read_reserved_bytes(ServerHost& server,
+Result<std::uint64_t> read_reserved_bytes(ServerHost& server, std::size_t shard_index,
                                           const std::set<PairId>& reserved_ids) {
   World world;
   Process process(world, {Role::kServer, server.get_options().zone, "audit"});
   Medium medium = server.get_medium();
   medium.set_observer(nullptr);
   medium.get_options() = {};
-  SimDisk disk(process, medium);
+  const std::unique_ptr<Disk> disk =
+      server.get_layout().open_shard_disk(process, medium, shard_index);
   const StoreOptions options{.is_read_only = true};
   Result<std::unique_ptr<storage::StoreState>> state;
   bool is_complete = false;
-  storage::recover_state(process, disk, options,
+  storage::recover_state(process, *disk, options,
                          [&](Result<std::unique_ptr<storage::StoreState>> result) {
                            state = std::move(result);
                            is_complete = true;
@@ -80,10 +81,10 @@ Result<std::uint64_t> read_reserved_bytes(ServerHost& server,
 }
 
 std::optional<Violation> check_space(const Zone& zone, const DurabilityChecker& durability,
-                                     ServerHost& server) {
-  Node* node = server.get_node();
-  if (node == nullptr) return std::nullopt;
-  const Store& store = *server.get_store();
+                                     ServerHost& server, std::size_t shard_index) {
+  const Shard& shard = *server.list_shards()[shard_index];
+  Node* node = shard.get_node();
+  const Store& store = *shard.get_store();
   std::uint64_t expected_bytes = 0;
   // What no replica accounts for. Only the origins of clones may be left.
   std::uint64_t origin_bytes = store.get_pinned_bytes();
@@ -134,7 +135,7 @@ std::optional<Violation> check_space(const Zone& zone, const DurabilityChecker& 
   if (has_clone) expected_bytes += origin_bytes;
   // Reserved and evictable replicas may then share rows.
   if (has_clone && reserved_ids.size() < store.list_replicas().size()) {
-    const Result<std::uint64_t> byte_count = read_reserved_bytes(server, reserved_ids);
+    const Result<std::uint64_t> byte_count = read_reserved_bytes(server, shard_index, reserved_ids);
     if (!byte_count.ok()) {
       return Violation{"unrecoverable_disk",
                        fmt::format("{}: {}", server.get_name(), get_message(byte_count.status()))};
@@ -160,7 +161,10 @@ std::optional<Violation> find_unconverged_state(const Zone& zone,
     }
   }
   for (const auto& server : zone.get_servers()) {
-    if (auto violation = check_space(zone, durability, *server)) return violation;
+    if (!server->are_all_shards_open()) continue;
+    for (std::size_t index = 0; index < server->get_layout().get_shard_count(); ++index) {
+      if (auto violation = check_space(zone, durability, *server, index)) return violation;
+    }
   }
   return std::nullopt;
 }

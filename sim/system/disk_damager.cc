@@ -9,20 +9,16 @@
 namespace bulkhead::sim {
 namespace {
 
-storage::Geometry compute_geometry(const Zone& zone) {
-  return storage::Geometry::compute(zone.get_options().server_capacity, kLogSizeLimit);
-}
-
 // The blocks of the log batch with the highest number, or an empty range.
-ByteRange find_last_batch(const Medium& medium, std::uint64_t log_end_offset) {
-  const Buffer area = Buffer::allocate(storage::kSuperblockAreaSize);
-  if (!medium.read(0, {area.data(), area.size()})) return {};
-  const auto superblock = storage::decode_superblock(area.as_string_view());
+ByteRange find_last_batch(const Medium& medium, const DiskLayout& layout, std::size_t shard_index) {
+  const ByteRange log = layout.get_log_range(shard_index);
+  const auto superblock = layout.read_superblock(medium, shard_index);
   if (!superblock.ok()) return {};
   ByteRange range;
   std::uint64_t number = 0;
   for (const auto& [offset, block] : medium.get_image()) {
-    if (offset >= log_end_offset) break;
+    if (offset < log.offset) continue;
+    if (offset >= log.get_end()) break;
     const auto header = storage::decode_batch_header(
         {reinterpret_cast<const char*>(block->data()), block->size()}, superblock->log_salt);
     if (!header || header->number < number) continue;
@@ -38,20 +34,21 @@ DiskDamager::DiskDamager(World& world, Zone& zone)
     : random_(world.get_random().draw()),
       zone_(zone),
       victim_(*random_.draw_element(zone.get_servers())),
-      log_end_offset_(compute_geometry(zone).get_manifest_offset(0)),
-      data_offset_(compute_geometry(zone).get_extent_offset(0)) {}
+      log_end_offset_(victim_.get_layout().get_log_end_offset()),
+      data_offset_(victim_.get_layout().get_data_offset()) {}
 
 void DiskDamager::take_image() {
-  const Store* store = victim_.get_store();
-  if (store == nullptr) return;
-  pb::NodeState state;
-  BULKHEAD_CHECK(state.ParseFromString(store->get_node_metadata()));
-  Image image{
-      store->get_node_id(), victim_.get_rollback_count(), {}, victim_.get_medium().get_image()};
-  image.mark.set_incarnation(state.incarnation());
-  // A batch in flight may be on the disk already.
-  image.mark.set_position(store->get_pending_bytes() == 0 ? store->get_durable_position()
-                                                          : UINT64_MAX);
+  if (!victim_.are_all_shards_open()) return;
+  Image image{victim_.get_rollback_count(), {}, victim_.get_medium().get_image()};
+  for (const Shard* shard : victim_.list_shards()) {
+    const Store& store = *shard->get_store();
+    pb::NodeState state;
+    BULKHEAD_CHECK(state.ParseFromString(store.get_node_metadata()));
+    pb::DiskMark& mark = image.marks[store.get_node_id()];
+    mark.set_incarnation(state.incarnation());
+    // A batch in flight may be on the disk already.
+    mark.set_position(store.get_pending_bytes() == 0 ? store.get_durable_position() : UINT64_MAX);
+  }
   images_.push_back(std::move(image));
 }
 
@@ -63,17 +60,18 @@ void DiskDamager::install_empty_disk() {
 
 void DiskDamager::install_old_disk() {
   victim_.power_off();
-  const Image* image = draw_witnessed_image();
-  if (image == nullptr) return;
-  spdlog::debug("OLD DISK of node {} at {}", image->node_id, image->mark.ShortDebugString());
-  victim_.roll_back(image->blocks);
+  if (const Image* image = draw_witnessed_image()) install_image(*image);
 }
 
 void DiskDamager::install_recent_disk() {
   victim_.power_off();
   if (images_.empty()) return;
-  const Image& image = random_.draw_chance(0.7) ? images_.back() : random_.draw_element(images_);
-  spdlog::debug("OLD DISK of node {} at {}", image.node_id, image.mark.ShortDebugString());
+  install_image(random_.draw_chance(0.7) ? images_.back() : random_.draw_element(images_));
+}
+
+void DiskDamager::install_image(const Image& image) {
+  for (const auto& [id, mark] : image.marks)
+    spdlog::debug("OLD DISK of node {} at {}", id, mark.ShortDebugString());
   victim_.roll_back(image.blocks);
 }
 
@@ -119,7 +117,9 @@ void DiskDamager::damage_share(ServerHost& server, double block_probability) {
 void DiskDamager::damage_last_batch() {
   take_image();  // It may come back with a write whose sequence number has been reused.
   victim_.power_off();
-  const ByteRange batch = find_last_batch(victim_.get_medium(), log_end_offset_);
+  const std::size_t shard_count = victim_.get_layout().get_shard_count();
+  const ByteRange batch = find_last_batch(victim_.get_medium(), victim_.get_layout(),
+                                          shard_count > 1 ? random_.draw_below(shard_count) : 0);
   if (batch.length == 0) return;
   // The store drops the batch, so the disk goes back.
   victim_.count_rollback();
@@ -141,25 +141,28 @@ void DiskDamager::set_misdirecting(bool is_misdirecting) {
 }
 
 const DiskDamager::Image* DiskDamager::find_superseded_image() const {
-  const Store* store = victim_.get_store();
-  if (store == nullptr) return nullptr;
+  const auto is_continued = [&](const auto& entry) {
+    const Shard* shard = victim_.find_shard(entry.first);
+    return shard != nullptr && entry.second.position() < shard->get_store()->get_durable_position();
+  };
   const auto found = std::find_if(images_.rbegin(), images_.rend(), [&](const Image& image) {
-    return image.node_id == store->get_node_id() &&
-           image.rollback_count == victim_.get_rollback_count() &&
-           image.mark.position() < store->get_durable_position();
+    return image.rollback_count == victim_.get_rollback_count() &&
+           std::ranges::all_of(image.marks, is_continued);
   });
   return found == images_.rend() ? nullptr : &*found;
 }
 
 const DiskDamager::Image* DiskDamager::draw_witnessed_image() {
+  const auto is_witnessed = [&](const auto& entry) {
+    const auto& [id, mark] = entry;
+    const pb::NodeRecord* record = zone_.find_node_record(id);
+    return record != nullptr &&
+           std::pair(mark.incarnation(), mark.position()) <
+               std::pair(record->mark().incarnation(), record->mark().position());
+  };
   std::vector<const Image*> candidates;
   for (const Image& image : images_) {
-    const pb::NodeRecord* record = zone_.find_node_record(image.node_id);
-    if (record != nullptr &&
-        std::pair(image.mark.incarnation(), image.mark.position()) <
-            std::pair(record->mark().incarnation(), record->mark().position())) {
-      candidates.push_back(&image);
-    }
+    if (std::ranges::all_of(image.marks, is_witnessed)) candidates.push_back(&image);
   }
   if (candidates.empty()) return nullptr;
   return random_.draw_chance(0.5) ? candidates.back() : random_.draw_element(candidates);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "sim/system/zone.h"
@@ -32,17 +33,17 @@ class DiskDamager {
 
  private:
   struct Image {
-    NodeId node_id;
     std::uint64_t rollback_count = 0;
-    pb::DiskMark mark;
+    std::map<NodeId, pb::DiskMark> marks;
     Medium::Image blocks;
   };
 
   // The latest or a random image that etcd knows to be out of date, or null.
   const Image* draw_witnessed_image();
-  // The latest image whose log has since been continued, or null.
+  // The latest image whose logs have since been continued, or null.
   [[nodiscard]] const Image* find_superseded_image() const;
 
+  void install_image(const Image& image);
   void damage_block(std::uint64_t offset);
 
   Random random_;

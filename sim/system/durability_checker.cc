@@ -91,7 +91,10 @@ bool DurabilityChecker::may_keep_copy(const ServerHost& server, const pb::Replic
 
 void DurabilityChecker::audit_last_copies() {
   std::deque<RecoveredDisk> disks;
-  for (const auto& server : zone_.get_servers()) disks.emplace_back(world_, *server);
+  for (const auto& server : zone_.get_servers()) {
+    for (std::size_t index = 0; index < server->get_layout().get_shard_count(); ++index)
+      disks.emplace_back(world_, *server, index);
+  }
   for (const auto& [id, history] : zone_.get_volumes()) {
     const pb::VolumeRecord& record = history.back();
     if (record.is_deleted() || !models_.contains(get_owner_id(record))) continue;
@@ -154,13 +157,18 @@ void DurabilityChecker::check_fence(const pb::VolumeConfig& volume,
   for (std::uint64_t index = 0; index < pair_count; ++index) {
     const VolumeId pair_id(volume.volume_id() + index);
     const Zone::RecordHistory& history = zone_.get_volumes().at(pair_id);
-    const auto may_have_stored_fence = [&](const auto& server) {
-      if (server->get_node() == nullptr || server->is_damaged()) return true;
-      const Replica* replica = server->get_node()->get_replicas().find_replica(PairId(pair_id));
+    const auto has_fence = [&](const Shard* shard) {
+      const Replica* replica = shard->get_node()->get_replicas().find_replica(PairId(pair_id));
       return replica != nullptr && replica->get_config().attachment_number() > attachment_number;
     };
+    const auto may_have_stored_fence = [&](const auto& server) {
+      return !server->are_all_shards_open() || server->is_damaged() ||
+             std::ranges::any_of(server->list_shards(), has_fence);
+    };
     const auto has_replica = [&](const ServerHost* server) {
-      return server->get_store()->find_replica(PairId(pair_id)) != nullptr;
+      return std::ranges::any_of(server->list_shards(), [&](const Shard* shard) {
+        return shard->get_store()->find_replica(PairId(pair_id)) != nullptr;
+      });
     };
     if (std::ranges::none_of(zone_.get_servers(), may_have_stored_fence) &&
         std::ranges::any_of(zone_.get_members(history.back()), has_replica)) {
@@ -221,7 +229,9 @@ void DurabilityChecker::check_seal(const pb::VolumeRecord& record,
                                    const pb::VolumeRecord& previous) {
   ServerHost& source = *zone_.get_members(record)[0];
   if (!is_cutover(previous, record) || source.is_damaged()) return;
-  const auto stored = RecoveredDisk(world_, source).read_record(PairId(record.volume_id()));
+  const auto stored =
+      RecoveredDisk(world_, source, zone_.get_shard_index(NodeId(record.primary_node_id())))
+          .read_record(PairId(record.volume_id()));
   if (!stored || stored->sealed_epoch() != previous.epoch()) {
     verdict_.report("unsealed_cutover", "volume {}: the disk of {} has no seal of epoch {}",
                     record.volume_id(), source.get_name(), previous.epoch());
@@ -248,14 +258,14 @@ void DurabilityChecker::record_removal(const Zone::RecordHistory& history) {
 // The rebuild may drop a config that no server has, or that only the victim had.
 void DurabilityChecker::check_rebuilt_record(const pb::VolumeRecord& record,
                                              const pb::VolumeRecord& previous) {
-  for (const auto& server : zone_.get_servers()) {
-    Node* node = server->get_node();
+  for (const Shard* shard : zone_.list_shards()) {
     const Replica* replica =
-        node != nullptr ? node->get_replicas().find_replica(PairId(record.volume_id())) : nullptr;
+        shard->get_node()->get_replicas().find_replica(PairId(record.volume_id()));
     if (replica != nullptr && (replica->get_config().version() >= record.version() ||
                                replica->get_epoch() >= record.epoch())) {
-      verdict_.report("record_regressed", "volume {}: rebuilt with version {}, and {} has {}",
-                      record.volume_id(), record.version(), server->get_name(),
+      verdict_.report("record_regressed",
+                      "volume {}: rebuilt with version {}, and node {:016x} has {}",
+                      record.volume_id(), record.version(), shard->get_store()->get_node_id(),
                       replica->get_config().version());
     }
   }
@@ -273,7 +283,15 @@ void DurabilityChecker::check_rebuilt_record(const pb::VolumeRecord& record,
 
 void DurabilityChecker::audit_server(ServerHost& server) {
   ++audit_count_;
-  RecoveredDisk disk(world_, server);
+  for (std::size_t index = 0; index < server.get_layout().get_shard_count(); ++index)
+    audit_shard(server, index);
+}
+
+void DurabilityChecker::audit_shard(ServerHost& server, std::size_t shard_index) {
+  const auto is_on_shard = [&](NodeId id) {
+    return &zone_.get_server(id) == &server && zone_.get_shard_index(id) == shard_index;
+  };
+  RecoveredDisk disk(world_, server, shard_index);
   const Status status = disk.get_status();
   if (!status.ok() && !absl::IsNotFound(status)) {
     return verdict_.report("unrecoverable_disk", "{}: {}", server.get_name(), get_message(status));
@@ -281,7 +299,7 @@ void DurabilityChecker::audit_server(ServerHost& server) {
   for (const auto& [id, history] : zone_.get_volumes()) {
     const pb::VolumeRecord& record = history.back();
     if (!record.is_deleted() && models_.contains(get_owner_id(record)) &&
-        std::ranges::count(zone_.get_members(record), &server) > 0) {
+        std::ranges::any_of(get_member_ids(record), is_on_shard)) {
       audit_replica(disk, server, record);
     }
   }

@@ -53,6 +53,7 @@ class DurabilityChecker {
   void check_seal(const pb::VolumeRecord& record, const pb::VolumeRecord& previous);
   void record_removal(const Zone::RecordHistory& history);
   void handle_record(const Zone::RecordHistory& history);
+  void audit_shard(ServerHost& server, std::size_t shard_index);
   void audit_replica(RecoveredDisk& disk, const ServerHost& server, const pb::VolumeRecord& record);
 
   World& world_;

@@ -89,8 +89,11 @@ bool EtcdRestorer::have_all_servers_reported() const {
     reported_ids.emplace(record.description().member().node_id());
   }
   return std::ranges::all_of(zone_.get_servers(), [&](const auto& server) {
-    return server->is_disabled() || (server->get_node() != nullptr &&
-                                     reported_ids.contains(server->get_store()->get_node_id()));
+    const auto has_reported = [&](const Shard* shard) {
+      return reported_ids.contains(shard->get_store()->get_node_id());
+    };
+    return server->is_disabled() || (server->are_all_shards_open() &&
+                                     std::ranges::all_of(server->list_shards(), has_reported));
   });
 }
 

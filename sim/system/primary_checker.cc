@@ -18,13 +18,14 @@ PrimaryChecker::PrimaryChecker(Verdict& verdict, Zone& zone) : verdict_(verdict)
   });
 }
 
-std::map<Epoch, ServerHost*> PrimaryChecker::list_primaries(VolumeId id) const {
-  std::map<Epoch, ServerHost*> primaries;
+std::map<Epoch, PrimaryChecker::Primary> PrimaryChecker::list_primaries(VolumeId id) const {
+  std::map<Epoch, Primary> primaries;
   for (const auto& server : zone_.get_servers()) {
-    Node* node = server->get_node();
-    const Replica* replica =
-        node != nullptr ? node->get_replicas().find_replica(get_pair_id(id)) : nullptr;
-    if (replica != nullptr && replica->is_primary()) primaries[replica->get_epoch()] = server.get();
+    for (const Shard* shard : server->list_shards()) {
+      const Replica* replica = shard->get_node()->get_replicas().find_replica(get_pair_id(id));
+      if (replica != nullptr && replica->is_primary())
+        primaries[replica->get_epoch()] = {server.get(), shard->get_node()};
+    }
   }
   return primaries;
 }
@@ -37,7 +38,7 @@ void PrimaryChecker::handle_request(const SentFrame& frame) {
                        request.request_id()};
   const auto primaries = list_primaries(VolumeId(request.volume_id()));
   if (request.io().kind() == pb::IoRequest::READ && !primaries.empty() &&
-      primaries.rbegin()->second->get_name() != frame.receiver.name) {
+      primaries.rbegin()->second.server->get_name() != frame.receiver.name) {
     superseded_reads_[key] = primaries.rbegin()->first;
   }
 }
@@ -50,8 +51,8 @@ void PrimaryChecker::handle_reply(const SentFrame& frame) {
       {frame.connection_id, VolumeId(reply.volume_id()), reply.session_id(), reply.request_id()});
   if (!read || !reply.has_io()) return;
   // The role may have returned to this server since.
-  for (const auto& [epoch, server] : list_primaries(VolumeId(reply.volume_id()))) {
-    if (epoch >= read.mapped() && server->get_name() == frame.sender.name) return;
+  for (const auto& [epoch, primary] : list_primaries(VolumeId(reply.volume_id()))) {
+    if (epoch >= read.mapped() && primary.server->get_name() == frame.sender.name) return;
   }
   verdict_.report("superseded_read", "volume {}: {} has answered after epoch {} replaced it",
                   reply.volume_id(), frame.sender.name, read.mapped());
@@ -59,16 +60,17 @@ void PrimaryChecker::handle_reply(const SentFrame& frame) {
 
 void PrimaryChecker::check_leases(VolumeId id) {
   const auto primaries = list_primaries(id);
-  for (const auto& [epoch, server] : primaries) {
-    const auto& [latest_epoch, latest_server] = *primaries.rbegin();
-    const Lease& lease = server->get_node()->get_lease();
+  for (const auto& [epoch, primary] : primaries) {
+    const auto& [server, node] = primary;
+    const auto& [latest_epoch, latest] = *primaries.rbegin();
+    const Lease& lease = node->get_lease();
     Process& process = *server->get_process();
     // No server relies on a lease during which its clock has stood still. See handle_reply().
     const bool spans_freeze = lease.expires_at <= process.get_frozen_time() + kLeaseTerm;
     if (epoch != latest_epoch && !spans_freeze &&
         lease.covers_volume(get_pair_id(id), process.get_time())) {
       verdict_.report("two_primaries", "volume {}: {} has a lease in epoch {}, and {} is in {}", id,
-                      server->get_name(), epoch, latest_server->get_name(), latest_epoch);
+                      server->get_name(), epoch, latest.server->get_name(), latest_epoch);
     }
   }
 }

@@ -14,11 +14,16 @@ class PrimaryChecker {
   PrimaryChecker(Verdict& verdict, Zone& zone);
 
  private:
+  struct Primary {
+    ServerHost* server = nullptr;
+    Node* node = nullptr;
+  };
+
   // The connection, the volume, the session and the request. Each client numbers the last two
   // from 1, so they repeat on other connections.
   using RequestKey = std::tuple<std::uint64_t, VolumeId, std::uint64_t, std::uint64_t>;
   // The running servers that take themselves for a volume's primary, by epoch.
-  [[nodiscard]] std::map<Epoch, ServerHost*> list_primaries(VolumeId id) const;
+  [[nodiscard]] std::map<Epoch, Primary> list_primaries(VolumeId id) const;
 
   void handle_request(const SentFrame& frame);
   void handle_reply(const SentFrame& frame);

@@ -6,14 +6,14 @@
 
 namespace bulkhead::sim {
 
-RecoveredDisk::RecoveredDisk(World& run_world, ServerHost& server)
+RecoveredDisk::RecoveredDisk(World& run_world, ServerHost& server, std::size_t shard_index)
     : world_(run_world.get_random().draw()),
       process_(world_, {Role::kServer, server.get_options().zone, "audit"}),
       medium_(server.get_medium()) {
   medium_.set_observer(nullptr);
   medium_.get_options() = {};
   medium_.lose_power();
-  disk_.emplace(process_, medium_);
+  disk_ = server.get_layout().open_shard_disk(process_, medium_, shard_index);
   bool is_complete = false;
   Store::open(process_, *disk_, {.is_read_only = true}, [&](Result<std::unique_ptr<Store>> store) {
     store_ = std::move(store);

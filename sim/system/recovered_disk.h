@@ -8,11 +8,11 @@
 
 namespace bulkhead::sim {
 
-// What a server would find on its disk after a power loss now. It works on a copy of the disk, in a
+// What a shard would find on its disk after a power loss now. It works on a copy of the disk, in a
 // world of its own, so the run is not affected.
 class RecoveredDisk {
  public:
-  RecoveredDisk(World& run_world, ServerHost& server);
+  RecoveredDisk(World& run_world, ServerHost& server, std::size_t shard_index);
 
   // kNotFound for a blank disk.
   [[nodiscard]] Status get_status() const { return store_.status(); }
@@ -27,7 +27,7 @@ class RecoveredDisk {
   World world_;
   Process process_;
   Medium medium_;
-  std::optional<SimDisk> disk_;
+  std::unique_ptr<Disk> disk_;
   Result<std::unique_ptr<Store>> store_;
 };
 

@@ -4,24 +4,35 @@
 
 #include "server/shard.h"
 #include "sim/medium.h"
+#include "sim/system/disk_layout.h"
 #include "sim/system/host.h"
 #include "sim/system/verdict.h"
 
 namespace bulkhead::sim {
 
-// A storage server with one shard.
+// A storage server with one disk. Several shards share it through the product's SpacePool.
 class ServerHost final : public Host {
  public:
-  ServerHost(World& world, Verdict& verdict, std::uint64_t capacity, NodeOptions options);
+  // `options` are those of the first shard, with the whole server's bandwidth.
+  ServerHost(World& world, Verdict& verdict, DiskLayout layout, NodeOptions options);
   ~ServerHost() override { kill(); }
 
   void power_off() override;
 
   Medium& get_medium() { return medium_; }
   [[nodiscard]] const NodeOptions& get_options() const { return options_; }
-  // Null unless the store is open.
-  [[nodiscard]] Store* get_store() const;
-  [[nodiscard]] Node* get_node() const;
+  [[nodiscard]] const DiskLayout& get_layout() const { return layout_; }
+  // Those whose stores are open, in the order of their indexes.
+  [[nodiscard]] std::vector<Shard*> list_shards() const;
+  [[nodiscard]] bool are_all_shards_open() const {
+    return list_shards().size() == layout_.get_shard_count();
+  }
+  // Also for a node of an earlier disk.
+  [[nodiscard]] std::size_t get_shard_index(NodeId id) const {
+    return layout_.get_shard_count() > 1 ? shard_indexes_.at(id) : 0;
+  }
+  // Null unless its store is open.
+  [[nodiscard]] Shard* find_shard(NodeId id) const;
 
   // A damaged disk may lose data, and is replaced if the store refuses it.
   void mark_damaged() { is_damaged_ = true; }
@@ -43,12 +54,14 @@ class ServerHost final : public Host {
 
  private:
   std::unique_ptr<Program> create_program(Process& process) override;
-  void handle_failure(const Status& status);
+  [[nodiscard]] NodeOptions derive_shard_options(std::uint32_t shard_index) const;
+  void handle_failure(std::size_t shard_index, const Status& status);
 
   Verdict& verdict_;
-  std::uint64_t capacity_;
+  DiskLayout layout_;
   NodeOptions options_;
   Medium medium_;
+  std::map<NodeId, std::size_t> shard_indexes_;
   absl::flat_hash_set<std::uint64_t> stored_words_;
   std::uint64_t rollback_count_ = 0;
   std::function<void()> rollback_observer_ = [] {};

@@ -8,6 +8,7 @@
 #include "sim/system/primary_checker.h"
 #include "sim/system/tracer.h"
 #include "sim/system/turn_checker.h"
+#include "sim/system/zone_filler.h"
 
 namespace bulkhead::sim {
 namespace {
@@ -18,6 +19,8 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRecoveryTimeout = 10min;
 // Long enough for the servers to delete what they take for obsolete.
 constexpr Duration kCleanupTime = 30s;
+// Until placement has the reports of all servers of a new zone.
+constexpr Duration kRegistrationTime = 3s;
 // Far above any run that makes progress.
 constexpr std::uint64_t kMaxEventCount = 20'000'000;
 
@@ -34,6 +37,8 @@ struct Scale {
   std::uint64_t max_volume_size;
   std::uint64_t initial_write_count = 0;
   std::uint64_t segment_size = 0;
+  std::size_t shard_count = 1;
+  bool is_prefilled = false;
 };
 
 constexpr std::array kScales{
@@ -47,13 +52,17 @@ constexpr std::array kScales{
     Scale{"huge", 4, 32 * kGiB, 5 * kGiB, 6 * kGiB},
     Scale{"segments", 8, 32 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 320 * kKiB},
     Scale{"full_segments", 4, 2 * kMiB, 1 * kMiB, 2560 * kKiB, 0, 512 * kKiB},
+    Scale{"pools", 0, 32 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 320 * kKiB, 2},
+    Scale{"small_pools", 0, 2 * kMiB, 1 * kMiB, 2560 * kKiB, 0, 0, 2},
+    Scale{"aged_pools", 0, 512 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 512 * kKiB, 2, true},
 };
 
 const Scale& draw_scale(Random& random, const SimulationOptions& options) {
   std::vector<std::uint64_t> weights;
   for (const Scale& scale : kScales) {
     const bool is_enabled = options.scale_name.empty() || options.scale_name == scale.name;
-    weights.push_back(is_enabled ? scale.weight : 0);
+    weights.push_back(
+        is_enabled ? std::max<std::uint64_t>(scale.weight, !options.scale_name.empty()) : 0);
   }
   return kScales[random.draw_weighted_index(weights)];
 }
@@ -64,6 +73,10 @@ ZoneOptions draw_zone_options(Random& random, const Scale& scale) {
   // Without any one server there are still two racks, so a replica can always be replaced.
   options.rack_count = random.draw_between(options.server_count > 3 ? 2 : 3, options.server_count);
   options.server_capacity = scale.server_capacity;
+  options.shard_count = scale.shard_count;
+  options.is_prefilled = scale.is_prefilled;
+  // So that each rack's volumes have room for their peers in the others.
+  if (scale.is_prefilled) options.rack_count = options.server_count;
   options.is_nearly_full = scale.server_capacity < scale.max_volume_size;
   options.server_bytes_per_second = draw_choice<std::uint64_t>(random, {8 * kMiB, 64 * kMiB});
   const double budget_fraction = draw_choice(random, {0.03, 0.2, 0.2});
@@ -162,12 +175,21 @@ class Simulation {
     }
     start_turn_checks(world_, verdict_, zone_);
     zone_.start();
+    if (scale_.is_prefilled) fill_zone();
     for (const char* name : {"agent-0", "agent-1"}) {
       workload_.agents.push_back(std::make_shared<Agent>(world_, name));
     }
     for (std::uint64_t count = random_.draw_between(1, 4); count > 0; --count) {
       tenants_.push_back(std::make_unique<Tenant>(workload_, fmt::format("tenant-{}", count)));
     }
+  }
+
+  void fill_zone() {
+    wait_until_clear([this]() -> std::optional<Violation> {
+      if (world_.get_time() >= kRegistrationTime && !filler_) filler_.emplace(workload_);
+      if (filler_ && filler_->is_complete()) return std::nullopt;
+      return Violation{"stuck_tenant", "the zone is not filled"};
+    });
   }
 
   void run_faults() {
@@ -255,9 +277,10 @@ class Simulation {
     zone_.get_controller_client().call(request, 5s, [this](const auto& reply) {
       if (reply.ok()) healthy_count_ = reply->zone_status().healthy_count();
     });
-    if (healthy_count_ == tenants_.size()) return std::nullopt;
+    const std::uint64_t volume_count = tenants_.size() + (filler_ ? filler_->get_live_count() : 0);
+    if (healthy_count_ == volume_count) return std::nullopt;
     return Violation{"unhealthy_volume", fmt::format("the controller reports {} of {} as healthy",
-                                                     healthy_count_, tenants_.size())};
+                                                     healthy_count_, volume_count)};
   }
 
   [[nodiscard]] bool is_over() const {
@@ -276,10 +299,21 @@ class Simulation {
       const std::optional<Violation> violation = find_violation();
       if (!violation) return true;
       if (world_.get_time() < deadline) continue;
+      log_recovery_status();
       verdict_.report(*violation);
       break;
     }
     return false;
+  }
+
+  void log_recovery_status() {
+    pb::PlacementRequest request;
+    request.mutable_get_recovery_status()->set_entry_limit(100);
+    request.mutable_get_recovery_status()->set_includes_free_space(true);
+    zone_.get_placement_client().call(request, 1s, [](const auto& reply) {
+      if (reply.ok()) spdlog::debug("RECOVERY {}", reply->recovery_status().ShortDebugString());
+    });
+    run_for(1s);
   }
 
   [[nodiscard]] Statistics collect_statistics() {
@@ -316,6 +350,7 @@ class Simulation {
   Workload workload_;
   FaultInjector faults_;
   std::vector<std::string> script_;
+  std::optional<ZoneFiller> filler_;
   std::vector<std::unique_ptr<Tenant>> tenants_;
   std::uint64_t healthy_count_ = 0;
 };

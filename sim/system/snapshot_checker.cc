@@ -57,20 +57,19 @@ const VolumeModel* SnapshotChecker::find_content(std::uint64_t cut_id) const {
 
 void SnapshotChecker::audit_copies() {
   for (auto& [cut_id, snapshot] : snapshots_) snapshot.readable_offsets.clear();
-  for (const auto& server : zone_.get_servers()) {
-    if (server->get_node() == nullptr) continue;
+  for (const Shard* shard : zone_.list_shards()) {
     for (auto& [cut_id, snapshot] : snapshots_) {
-      for (const Cut& cut : snapshot.cuts) audit_copy(*server, snapshot, cut);
+      for (const Cut& cut : snapshot.cuts) audit_copy(*shard, snapshot, cut);
     }
   }
 }
 
-void SnapshotChecker::audit_copy(ServerHost& server, Snapshot& snapshot, const Cut& cut) {
-  Node* node = server.get_node();
+void SnapshotChecker::audit_copy(const Shard& shard, Snapshot& snapshot, const Cut& cut) {
+  Node* node = shard.get_node();
   const std::optional<ImageId> image = node->get_replicas().get_snapshots().find_cut(cut.cut_id);
   if (!image) return;
   for (const ByteRange range : cut.ranges) {
-    server.get_store()->read(
+    shard.get_store()->read(
         *image, {range.offset - cut.pair_offset, range.length},
         [this, node, image, &snapshot, &cut, range](const ReadResult& content) {
           if (node->get_replicas().get_snapshots().holds_cut(*image, cut.cut_id))
@@ -109,16 +108,17 @@ std::optional<Violation> SnapshotChecker::find_missing_copy() const {
   for (const auto& [first_cut_id, snapshot] : snapshots_) {
     for (const Cut& cut : snapshot.cuts) {
       const pb::VolumeRecord& record = zone_.get_volumes().at(cut.pair_id).back();
-      const auto holds_cut = [&](const auto& server) {
-        return server->get_node() != nullptr &&
-               server->get_node()->get_replicas().get_snapshots().find_cut(cut.cut_id);
+      const auto holds_cut = [&](const Shard* shard) {
+        return shard != nullptr &&
+               shard->get_node()->get_replicas().get_snapshots().find_cut(cut.cut_id);
       };
+      const auto find_shard = [&](NodeId id) { return zone_.get_server(id).find_shard(id); };
       if (snapshot.is_deleted || record.is_deleted() ||
-          std::ranges::none_of(zone_.get_servers(), holds_cut))
+          std::ranges::none_of(zone_.list_shards(), holds_cut))
         continue;
       if (std::ranges::count(record.snapshots().entries(), cut.cut_id,
                              &pb::SnapshotPlan::Entry::cut_id) == 0 ||
-          !std::ranges::all_of(zone_.get_members(record), holds_cut)) {
+          !std::ranges::all_of(get_member_ids(record), holds_cut, find_shard)) {
         return Violation{"degraded_snapshot",
                          fmt::format("volume {}: its record or a member lacks cut {:016x}",
                                      cut.pair_id, cut.cut_id)};

@@ -48,7 +48,7 @@ class SnapshotChecker {
     std::set<std::uint64_t> readable_offsets;  // In the last audit.
   };
 
-  void audit_copy(ServerHost& server, Snapshot& snapshot, const Cut& cut);
+  void audit_copy(const Shard& shard, Snapshot& snapshot, const Cut& cut);
   void check_content(Snapshot& snapshot, const Cut& cut, ByteRange range,
                      const ReadResult& content);
 

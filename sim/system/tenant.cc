@@ -54,10 +54,11 @@ bool may_lack_fence(Workload& workload, const pb::VolumeRecord& record) {
   for (const NodeId id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
     ServerHost& server = workload.zone.get_server(id);
     if (workload.zone.find_node_record(id)->is_replaced() ||
-        !RecoveredDisk(workload.world, server).read_record(pair_id)) {
+        !RecoveredDisk(workload.world, server, workload.zone.get_shard_index(id))
+             .read_record(pair_id)) {
       is_replica_gone = true;
-    } else if (Node* node = server.get_node()) {
-      const Replica* replica = node->get_replicas().find_replica(pair_id);
+    } else if (const Shard* shard = server.find_shard(id)) {
+      const Replica* replica = shard->get_node()->get_replicas().find_replica(pair_id);
       if (replica != nullptr && replica->is_checked()) return false;
     }
   }
@@ -359,17 +360,18 @@ void Tenant::resize_volume() {
 
 // The members may have changed while the reply was on its way, so any config with `size` will do.
 void Tenant::check_member_sizes(VolumeId pair_id, std::uint64_t size) {
-  const auto is_too_small = [&](const ServerHost* server) {
-    const Store* store = server->is_damaged() ? nullptr : server->get_store();
+  const auto is_too_small = [&](NodeId id) {
+    const ServerHost& server = workload_.zone.get_server(id);
+    const Shard* shard = server.is_damaged() ? nullptr : server.find_shard(id);
     const StoredReplica* replica =
-        store != nullptr ? store->find_replica(get_pair_id(pair_id)) : nullptr;
+        shard != nullptr ? shard->get_store()->find_replica(get_pair_id(pair_id)) : nullptr;
     return replica != nullptr && replica->size < size;
   };
-  if (std::ranges::none_of(
-          workload_.zone.get_volumes().at(pair_id), [&](const pb::VolumeRecord& record) {
-            return record.size_bytes() >= size &&
-                   std::ranges::none_of(workload_.zone.get_members(record), is_too_small);
-          })) {
+  if (std::ranges::none_of(workload_.zone.get_volumes().at(pair_id),
+                           [&](const pb::VolumeRecord& record) {
+                             return record.size_bytes() >= size &&
+                                    std::ranges::none_of(get_member_ids(record), is_too_small);
+                           })) {
     workload_.verdict.report("unconfirmed_resize",
                              "volume {}: a member has less than the reported {} bytes", pair_id,
                              size);
@@ -384,7 +386,7 @@ void Tenant::delete_volume() {
     return call_controller(request, [this](const auto&) { create_volume(); });
   }
   request.mutable_delete_volume()->set_is_restorable(true);
-  has_zone_been_full_ = false;
+  has_zone_been_full_ = workload_.zone.get_options().is_prefilled;
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
     if (!reply.ok() || reply->volume().config().is_deleted()) return create_volume();
     workload_.world.schedule(random_.draw_duration({}, 5s), [this] { undelete_volume(); });

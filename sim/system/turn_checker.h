@@ -9,7 +9,7 @@ namespace bulkhead::sim {
 inline void start_turn_checks(World& world, Verdict& verdict, Zone& zone) {
   world.set_long_turn_handler([&verdict, &zone](const std::string& name, std::uint64_t work) {
     for (const auto& server : zone.get_servers()) {
-      if (server->get_name() != name || server->get_node() == nullptr) continue;
+      if (server->get_name() != name || !server->are_all_shards_open()) continue;
       verdict.report("long_turn", "{} did {} units of work in one event", name, work);
     }
   });

@@ -11,7 +11,7 @@
 namespace bulkhead::sim {
 namespace {
 
-constexpr std::string_view kRecoveryPortSuffix = ":2";
+constexpr std::string_view kRecoveryPortSuffix = "2";
 constexpr std::array kControllerNames{"controller-0", "controller-1"};
 constexpr std::array kPlacementNames{"placement-0", "placement-1"};
 
@@ -57,7 +57,7 @@ NodeOptions make_node_options(const ZoneOptions& zone, std::size_t index) {
       .server_name = name,
       .rack = fmt::format("rack-{}", index < zone.server_count ? index % zone.rack_count : index),
       .address = get_address(name),
-      .recovery_address = name + std::string(kRecoveryPortSuffix),
+      .recovery_address = fmt::format("{}:{}", name, kRecoveryPortSuffix),
       .bandwidth_bytes_per_second = zone.server_bytes_per_second,
       .log_size_limit = kLogSizeLimit,
       .pending_write_limit = zone.pending_write_limit,
@@ -82,8 +82,9 @@ Zone::Zone(World& world, Verdict& verdict, const ZoneOptions& options)
       placement_client_(api_process_, api_process_,
                         {list_placement_addresses(), Role::kPlacement, kZoneName}) {
   for (std::size_t index = 0; index < options.server_count; ++index) {
-    servers_.push_back(std::make_unique<ServerHost>(world, verdict, options.server_capacity,
-                                                    make_node_options(options, index)));
+    servers_.push_back(std::make_unique<ServerHost>(
+        world, verdict, DiskLayout(options.server_capacity, options.shard_count),
+        make_node_options(options, index)));
   }
   for (const char* name : kControllerNames) {
     control_hosts_.push_back(std::make_unique<ControlHost<Controller, ControllerOptions>>(
@@ -113,7 +114,8 @@ void Zone::start() {
 }
 
 void Zone::add_server(std::uint64_t capacity) {
-  servers_.push_back(std::make_unique<ServerHost>(world_, verdict_, capacity,
+  servers_.push_back(std::make_unique<ServerHost>(world_, verdict_,
+                                                  DiskLayout(capacity, options_.shard_count),
                                                   make_node_options(options_, servers_.size())));
   servers_.back()->start();
 }
@@ -185,6 +187,13 @@ ServerHost& Zone::get_server(NodeId id) const {
   return **std::ranges::find(servers_, name, &ServerHost::get_name);
 }
 
+std::vector<Shard*> Zone::list_shards() const {
+  std::vector<Shard*> shards;
+  for (const auto& server : servers_)
+    std::ranges::copy(server->list_shards(), std::back_inserter(shards));
+  return shards;
+}
+
 std::array<ServerHost*, 2> Zone::get_members(const pb::VolumeRecord& record) const {
   return {&get_server(NodeId(record.primary_node_id())),
           &get_server(NodeId(record.mirror_node_id()))};
@@ -236,6 +245,10 @@ void Zone::record_volume(pb::VolumeRecord record) {
   for (const auto& observer : record_observers_) observer(history);
 }
 
+std::array<NodeId, 2> get_member_ids(const pb::VolumeRecord& record) {
+  return {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())};
+}
+
 bool is_cutover(const pb::VolumeRecord& previous, const pb::VolumeRecord& record) {
   return record.mirror_node_id() != previous.mirror_node_id() &&
          record.mirror_node_id() != previous.primary_node_id();
@@ -255,7 +268,8 @@ bool is_transient(const Status& status) {
 }
 
 bool is_recovery_frame(const SentFrame& frame) {
-  return frame.listen_address.ends_with(kRecoveryPortSuffix);
+  return frame.listen_address.starts_with("server-") &&
+         frame.listen_address.ends_with(kRecoveryPortSuffix);
 }
 
 }  // namespace bulkhead::sim

@@ -20,13 +20,13 @@ namespace bulkhead::sim {
 
 inline constexpr char kZoneName[] = "a";
 inline constexpr char kEtcdHostName[] = "etcd";
-// Small, so that large servers also start quickly and make checkpoints.
-inline constexpr std::uint64_t kLogSizeLimit = 3 * kMiB;
 
 struct ZoneOptions {
   std::size_t server_count = 4;
   std::size_t rack_count = 4;
   std::uint64_t server_capacity = 16 * kMiB;
+  std::size_t shard_count = 1;
+  bool is_prefilled = false;  // See ZoneFiller.
   // A replica may find no target, until the operator adds servers.
   bool is_nearly_full = false;
   std::uint64_t server_bytes_per_second = 16 * kMiB;
@@ -89,6 +89,11 @@ class Zone {
   [[nodiscard]] const pb::NodeRecord* find_node_record(NodeId id) const;
   // The server that has or had the disk `id`.
   [[nodiscard]] ServerHost& get_server(NodeId id) const;
+  [[nodiscard]] std::size_t get_shard_index(NodeId id) const {
+    return get_server(id).get_shard_index(id);
+  }
+  // Of all servers, those whose stores are open.
+  [[nodiscard]] std::vector<Shard*> list_shards() const;
   [[nodiscard]] std::array<ServerHost*, 2> get_members(const pb::VolumeRecord& record) const;
   void add_record_observer(std::function<void(const RecordHistory&)> observer);
   void add_frame_observer(std::function<void(const SentFrame&)> observer);
@@ -119,6 +124,7 @@ class Zone {
   PlacementClient placement_client_;
 };
 
+std::array<NodeId, 2> get_member_ids(const pb::VolumeRecord& record);
 // Whether `record` has a member that its predecessor lacks.
 bool is_cutover(const pb::VolumeRecord& previous, const pb::VolumeRecord& record);
 int count_cutovers(const Zone::RecordHistory& history);

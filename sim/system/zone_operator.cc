@@ -67,22 +67,26 @@ void ZoneOperator::begin_cleanup() {
       set_server_mode(*server, pb::SetServerMode::IN_SERVICE, [] {});
     }
     if (zone_.get_options().is_nearly_full) add_capacity();
+    // The volumes of a lost server exceed the spare space of so small a zone.
+    if (zone_.get_options().is_prefilled && is_victim_lost_)
+      zone_.add_server(zone_.get_options().server_capacity);
   });
 }
 
 std::size_t ZoneOperator::discard_kept_copies() {
   std::size_t copy_count = 0;
   for (const auto& server : zone_.get_servers()) {
-    if (server->get_node() == nullptr) continue;
-    ReplicaTable& replicas = server->get_node()->get_replicas();
-    for (const auto& [id, replica] : replicas.get_replicas()) {
-      if (replica.decide_release() < Disposal::kKeepLaterWrites) continue;
-      discard_copy(*server, id, replica.get_stored().last_sequence);
-      ++copy_count;
-    }
-    for (const auto& [id, copy] : replicas.get_set_aside_copies().get_copies()) {
-      discard_copy(*server, id, copy.last_sequence);
-      ++copy_count;
+    for (const Shard* shard : server->list_shards()) {
+      ReplicaTable& replicas = shard->get_node()->get_replicas();
+      for (const auto& [id, replica] : replicas.get_replicas()) {
+        if (replica.decide_release() < Disposal::kKeepLaterWrites) continue;
+        discard_copy(*server, id, replica.get_stored().last_sequence);
+        ++copy_count;
+      }
+      for (const auto& [id, copy] : replicas.get_set_aside_copies().get_copies()) {
+        discard_copy(*server, id, copy.last_sequence);
+        ++copy_count;
+      }
     }
   }
   return copy_count;
@@ -101,11 +105,12 @@ void ZoneOperator::discard_copy(const ServerHost& server, PairId id, Sequence la
 std::vector<ZoneOperator::Survivor> ZoneOperator::list_waiting_survivors() const {
   std::vector<Survivor> survivors;
   for (const auto& server : zone_.get_servers()) {
-    if (server->get_node() == nullptr) continue;
-    for (const auto& [id, replica] : server->get_node()->get_replicas().get_replicas()) {
-      if (replica.is_awaiting_witness() &&
-          replica.get_peer().server_name() == damager_.get_victim().get_name()) {
-        survivors.emplace_back(server.get(), &replica);
+    for (const Shard* shard : server->list_shards()) {
+      for (const auto& [id, replica] : shard->get_node()->get_replicas().get_replicas()) {
+        if (replica.is_awaiting_witness() &&
+            replica.get_peer().server_name() == damager_.get_victim().get_name()) {
+          survivors.emplace_back(server.get(), &replica);
+        }
       }
     }
   }
