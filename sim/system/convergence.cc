@@ -32,24 +32,26 @@ std::optional<Violation> check_member(const Zone& zone, const pb::VolumeRecord& 
 std::uint64_t compute_reachable_bytes(const storage::Catalog& catalog,
                                       const std::set<PairId>& reserved_ids) {
   std::uint64_t byte_count = 0;
-  std::map<const storage::Lineage*, storage::ImageSet> reachable_images;
+  std::map<const storage::Lineage*, std::set<storage::ImageSlot>> reachable_images;
   for (const auto& [id, replica] : catalog.get_replicas()) {
     if (!reserved_ids.contains(id)) continue;
     byte_count += round_up(replica.stored.size, kChunkSize);
     for (const auto& [slot, image] : replica.lineage->get_images()) {
-      if (!image.is_deleted) reachable_images[replica.lineage].set(slot);
+      if (!image.is_deleted) reachable_images[replica.lineage].insert(slot);
     }
     for (storage::ImageView origin = replica.lineage->get_origin(); origin.lineage != nullptr;
          origin = origin.lineage->get_origin()) {
-      reachable_images[origin.lineage].set(origin.slot);
+      reachable_images[origin.lineage].insert(origin.slot);
     }
   }
   for (const auto& [lineage, images] : reachable_images) {
     std::set<std::uint32_t> head_chunks;  // The replica's size covers one row of each.
     for (const auto& [key, row_index] : lineage->get_rows()) {
-      const storage::ImageSet viewers = lineage->get_layer(key.layer_number).viewers & images;
-      if (viewers.any()) byte_count += kChunkSize;
-      if (viewers[storage::kHeadSlot]) head_chunks.insert(key.chunk_index);
+      auto viewer = images.begin();
+      while (viewer != images.end() && !lineage->is_viewer(*viewer, key.layer_number)) ++viewer;
+      if (viewer == images.end()) continue;
+      byte_count += kChunkSize;
+      if (*viewer == storage::kHeadSlot) head_chunks.insert(key.chunk_index);
     }
     byte_count -= head_chunks.size() * kChunkSize;
   }
