@@ -174,7 +174,7 @@ void Evacuator::make_room(Time now) {
     if (is_stuck || zone_.get_node(task.move->replaced).cleared_for_volume_id == 0) {
       moves_.cancel_move(pair_id, now);
     } else {
-      leaving_bytes[task.move->replaced] += task.size_bytes;
+      leaving_bytes[get_first_pool_node(task.move->replaced)] += task.size_bytes;
     }
   }
 
@@ -182,7 +182,8 @@ void Evacuator::make_room(Time now) {
   for (auto entry = clearings_.begin(); entry != clearings_.end();) {
     auto& [pair_id, clearing] = *entry;
     Task* task = queue_.find_task(pair_id);
-    if (continue_clearing(pair_id, clearing, leaving_bytes[clearing.node], now)) {
+    if (continue_clearing(pair_id, clearing, leaving_bytes[get_first_pool_node(clearing.node)],
+                          now)) {
       cleared_bytes += subtract_saturating(task->size_bytes,
                                            zone_.get_node(clearing.node).space.get_free_bytes());
       ++entry;
@@ -213,7 +214,7 @@ void Evacuator::gather_spare(Time now) {
     if (task.blocked_until) {
       moves_.cancel_move(pair_id, now);
     } else {
-      leaving_bytes[task.move->replaced] += task.size_bytes;
+      leaving_bytes[get_first_pool_node(task.move->replaced)] += task.size_bytes;
     }
   }
   const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes();
@@ -228,17 +229,18 @@ void Evacuator::gather_spare(Time now) {
       if (replica.size_bytes <= size_limit) size_bytes = std::max(size_bytes, replica.size_bytes);
     }
   }
-  if (spare_nodes.empty() || size_bytes <= zone_.get_free_bytes() / zone_.get_free_index().size())
-    return;
-  for (const NodeIndex index : spare_nodes) zone_.get_node(index).kept_free_bytes = size_bytes;
+  if (spare_nodes.empty()) return;
+  const std::size_t pool_size = zone_.list_pool_nodes(zone_.get_node(spare_nodes.front())).size();
+  if (size_bytes <= zone_.get_free_bytes() / zone_.get_free_index().size() * pool_size) return;
+  for (const NodeIndex spare_index : spare_nodes) {
+    for (const NodeIndex index : zone_.list_pool_nodes(zone_.get_node(spare_index)))
+      zone_.get_node(index).kept_free_bytes = size_bytes;
+  }
   for (const NodeIndex index : spare_nodes) {
     const Node& node = zone_.get_node(index);
-    const std::uint64_t missing_bytes =
-        subtract_saturating(size_bytes, node.space.get_free_bytes() + leaving_bytes[index]);
-    for (const ReportedReplica* replica :
-         select_replicas(node, missing_bytes, MoveReason::kGatherSpare)) {
-      moves_.move_replica(node, *replica, {Priority::kBackground, MoveReason::kGatherSpare}, now);
-    }
+    const std::uint64_t missing_bytes = subtract_saturating(
+        size_bytes, node.space.get_free_bytes() + leaving_bytes[get_first_pool_node(index)]);
+    free_space(node, missing_bytes, Priority::kBackground, MoveReason::kGatherSpare, now);
   }
 }
 
@@ -284,42 +286,56 @@ bool Evacuator::continue_clearing(PairId pair_id, Clearing& clearing, std::uint6
   if (leaving_bytes > 0 || (missing_bytes == 0 && !task->blocked_until)) {
     clearing.progressed_at = now;
   }
-  for (const ReportedReplica* replica : select_replicas(
-           node, subtract_saturating(missing_bytes, leaving_bytes), MoveReason::kMakeRoom)) {
-    moves_.move_replica(node, *replica,
-                        {std::max(task->priority, Priority::kWriter), MoveReason::kMakeRoom}, now);
-  }
+  free_space(node, subtract_saturating(missing_bytes, leaving_bytes),
+             std::max(task->priority, Priority::kWriter), MoveReason::kMakeRoom, now);
   // Time for a cancelled move's cooldown, its next attempt and the inventory that shows it.
   return now - clearing.progressed_at < 3 * kInventoryTimeout;
+}
+
+void Evacuator::free_space(const Node& node, std::uint64_t size_bytes, Priority priority,
+                           MoveReason reason, Time now) {
+  for (const ReportedReplica* replica : select_replicas(node, size_bytes, reason)) {
+    for (const NodeIndex index : zone_.list_pool_nodes(node)) {
+      const Node& holder = zone_.get_node(index);
+      if (holder.find_replica(replica->pair_id) == replica)
+        moves_.move_replica(holder, *replica, {priority, reason}, now);
+    }
+  }
 }
 
 std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
                                                                std::uint64_t size_bytes,
                                                                MoveReason reason) const {
   if (size_bytes == 0) return {};
-  const std::size_t other_count = zone_.get_free_index().size() - (node.cleared_for_volume_id == 0);
+  const std::vector<NodeIndex> pool = zone_.list_pool_nodes(node);
+  const std::size_t other_count = subtract_saturating(
+      zone_.get_free_index().size(), node.cleared_for_volume_id == 0 ? pool.size() : 0);
   const std::uint64_t other_free_bytes = subtract_saturating(
       zone_.get_free_bytes(), node.cleared_for_volume_id == 0 ? node.space.get_free_bytes() : 0);
-  if (other_free_bytes < size_bytes) return {};
+  if (other_count == 0 || other_free_bytes < size_bytes) return {};
   std::vector<const ReportedReplica*> replicas;
-  for (const ReportedReplica& replica : node.replicas) {
-    const Task* task = queue_.find_task(replica.pair_id);
-    if ((task == nullptr || task->is_standby()) && zone_.get_node(replica.peer).is_reporting) {
-      replicas.push_back(&replica);
+  for (const NodeIndex index : pool) {
+    for (const ReportedReplica& replica : zone_.get_node(index).replicas) {
+      const Task* task = queue_.find_task(replica.pair_id);
+      if ((task == nullptr || task->is_standby()) && zone_.get_node(replica.peer).is_reporting) {
+        replicas.push_back(&replica);
+      }
     }
   }
   std::ranges::sort(replicas, {}, rank_by_copy_cost);
   // Replicas that fit on a typical node are preferred, because they leave the emptiest ones free.
   auto taken = take_replicas(replicas, size_bytes, [&](const ReportedReplica& replica) {
-    return replica.size_bytes <= other_free_bytes / other_count;
+    return replica.size_bytes <= other_free_bytes / other_count * pool.size();
   });
   if (!taken.empty()) return taken;
 
   std::vector<std::pair<std::uint64_t, const Node*>> targets;  // With their free bytes.
   for (const auto& [free_bytes, index] : zone_.get_free_index()) {
     const Node& target = zone_.get_node(index);
-    if (index != node.index && (reason == MoveReason::kMakeRoom || target.kept_free_bytes == 0))
+    if (index == get_first_pool_node(index) && index != pool.front() &&
+        (reason == MoveReason::kMakeRoom || target.kept_free_bytes == 0)) {
       targets.emplace_back(free_bytes, &target);
+    }
     if (targets.size() == kMaxInspectedCount) break;
   }
   return take_replicas(replicas, size_bytes, [&](const ReportedReplica& replica) {

@@ -39,10 +39,16 @@ class Evacuator {
   void start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now);
   // Returns false once the clearing has served its purpose or cannot.
   bool continue_clearing(PairId pair_id, Clearing& clearing, std::uint64_t leaving_bytes, Time now);
-  // The replicas that can move off `node` to free `size_bytes`, or none if they do not suffice.
+  // The replicas that can move off the node's pool to free `size_bytes`, or none if they do not
+  // suffice.
   [[nodiscard]] std::vector<const ReportedReplica*> select_replicas(const Node& node,
                                                                     std::uint64_t size_bytes,
                                                                     MoveReason reason) const;
+  void free_space(const Node& node, std::uint64_t size_bytes, Priority priority, MoveReason reason,
+                  Time now);
+  [[nodiscard]] NodeIndex get_first_pool_node(NodeIndex index) const {
+    return zone_.list_pool_nodes(zone_.get_node(index)).front();
+  }
 
   ZoneMap& zone_;
   RecoveryQueue& queue_;

@@ -297,9 +297,19 @@ void ZoneMap::release_space(Node& node, PairId pair_id) {
   index_space(node);
 }
 
-void ZoneMap::set_cleared_volume(Node& node, PairId pair_id) {
-  node.cleared_for_volume_id = pair_id;
+void ZoneMap::set_cleared_volume(const Node& node, PairId pair_id) {
+  for (const NodeIndex index : list_pool_nodes(node)) nodes_[index].cleared_for_volume_id = pair_id;
   index_space(node);
+}
+
+std::vector<NodeIndex> ZoneMap::list_pool_nodes(const Node& node) {
+  std::vector<NodeIndex> indexes = {node.index};
+  for (const std::uint64_t id : node.description.pool_node_ids()) {
+    if (const Node* other = find_node(NodeId(id)); other != nullptr && other != &node)
+      indexes.push_back(other->index);
+  }
+  std::ranges::sort(indexes);
+  return indexes;
 }
 
 void ZoneMap::add_peer(Node& node, NodeIndex peer) {

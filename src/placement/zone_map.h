@@ -68,12 +68,14 @@ class ZoneMap {
                      SpaceAccount::Purpose purpose = SpaceAccount::Purpose::kMember);
   void reserve_growth(Node& node, const SpaceAccount::Growth& growth, Time now);
   void release_space(Node& node, PairId pair_id);
-  void set_cleared_volume(Node& node, PairId pair_id);
+  void set_cleared_volume(const Node& node, PairId pair_id);  // For its whole pool.
   static void add_peer(Node& node, NodeIndex peer);
 
   [[nodiscard]] Node& get_node(NodeIndex index) { return nodes_[index]; }
   [[nodiscard]] const Node& get_node(NodeIndex index) const { return nodes_[index]; }
   [[nodiscard]] Node* find_node(NodeId id);
+  // The nodes that share the node's space, and that node itself, sorted.
+  [[nodiscard]] std::vector<NodeIndex> list_pool_nodes(const Node& node);
   [[nodiscard]] const std::deque<Node>& get_nodes() const { return nodes_; }
   [[nodiscard]] std::size_t get_server_count() const { return server_nodes_.size(); }
   [[nodiscard]] std::span<const NodeIndex> get_server_nodes(std::uint32_t server) const {
