@@ -18,6 +18,7 @@ SERVERS = [f"a-server-{number}" for number in range(1, 5)]
 VOLUMES = "/v1/zones/a/volumes"
 # Servers send their space to the controller twice a second, and nothing shows its arrival.
 REPORT_SECONDS = 2
+RESERVED_VOLUME = {"name": "db", "segment_size_bytes": 64 * MIB, "standby": "reserved"}
 
 
 def list_deleted_names(cluster):
@@ -303,7 +304,8 @@ def test_clone_of_a_trimmed_source_that_cannot_fit_purges_nothing(start_cluster)
     assert (status, list_deleted_names(cluster)) == (507, names)
 
 
-def test_segments_with_reserved_standbys_purge_only_if_any_layout_fits(start_cluster):
+def start_zone_with_one_empty_server(start_cluster):
+    """After purges, three segments of RESERVED_VOLUME fit only if each uses the first server."""
     cluster = start_cluster(servers_per_zone=4, server_capacity="256MiB")
     api = RetryingApi.load(cluster.config_path)
     disable_optional_copies(cluster)
@@ -314,11 +316,15 @@ def test_segments_with_reserved_standbys_purge_only_if_any_layout_fits(start_clu
     for index in range(3):
         cluster.cli.run("volume", "delete", f"deleted-{index}")
     time.sleep(REPORT_SECONDS)
-    volume = {"name": "db", "segment_size_bytes": 64 * MIB, "standby": "reserved"}
-    # Three segments fit only if each of them has a replica on the first server.
-    assert api.send("POST", VOLUMES, {**volume, "size_bytes": 192 * MIB}).status == 507
+    return cluster, api
+
+
+def test_segments_with_reserved_standbys_purge_only_if_any_layout_fits(start_cluster):
+    cluster, api = start_zone_with_one_empty_server(start_cluster)
+    # The refusal itself is a known issue. It must purge nothing.
+    assert api.send("POST", VOLUMES, {**RESERVED_VOLUME, "size_bytes": 192 * MIB}).status == 507
     assert len(list_deleted_names(cluster)) == 3
-    api.call("POST", VOLUMES, {**volume, "size_bytes": 128 * MIB})
+    api.call("POST", VOLUMES, {**RESERVED_VOLUME, "size_bytes": 128 * MIB})
 
 
 @pytest.mark.parametrize("needs_fetch", [False, True])
