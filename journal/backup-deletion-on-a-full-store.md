@@ -15,4 +15,7 @@ as its base could then complete without its data.
 its tombstone for two minutes and failed. The "empty" tombstone had a header, so it needed room for data. It now has zero
 bytes, which version 0.3.0 reads too. A store that refuses those as well, with a status that asks for a retry, still fails the deletion.
 
-**Tests.** `test_backup_is_deleted_from_a_full_store` and `test_backup_is_deleted_from_a_full_s3_store`.
+**A bug in that fix.** A second tester found that every deletion then failed on Ceph RGW 16.2, because the empty PUT had no `Content-Length`. The deletion took that refusal for a full store, and
+removed the earlier manifests. Every PUT now states its length, and only a lack of space or an exceeded quota removes anything before the tombstone.
+
+**Tests.** `test_backup_is_deleted_from_a_full_store`, and the tests of deletions from S3 in `test_backup_stores.py`.

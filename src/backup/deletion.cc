@@ -108,7 +108,7 @@ class ReferenceScan {
 // can only be the manifests that a later stage has replaced.
 Status mark_as_deleted(const Series& series, const std::string& suffix) {
   Status status = series.write_tombstone(suffix);
-  if (status.ok() || absl::IsUnavailable(status)) return status;
+  if (!absl::IsResourceExhausted(status)) return status;
   BULKHEAD_ASSIGN_OR_RETURN(states, series.list_states());
   const Stage last_stage = states[suffix].stage;
   if (last_stage == Stage::kDeleted) return {};

@@ -69,6 +69,7 @@ Status to_transfer_error(CURLcode code, const char* detail) {
 Status to_reply_error(long http_status, const S3Error& error) {
   const std::string cause = fmt::format("HTTP {} {} {}", http_status, error.code, error.message);
   if (error.code == "NoSuchKey") return absl::NotFoundError(cause);
+  if (absl::StrContains(error.code, "QuotaExceeded")) return absl::ResourceExhaustedError(cause);
   if ((http_status >= 500 && http_status != 501) || http_status == 408 || http_status == 429 ||
       error.code == "RequestTimeout" || error.code == "XAmzContentSHA256Mismatch")
     return absl::UnavailableError(cause);
@@ -165,9 +166,10 @@ class S3Store final : public ObjectStore {
       headers.push_back("x-amz-security-token: " + options_.session_token);
     }
     curl_easy_reset(handle);  // Keeps the connection.
-    if (!request.body.empty()) {
+    // Also an empty PUT must state its length.
+    if (std::string_view(request.method) == "PUT") {
       headers.emplace_back("Content-Type: application/zstd");
-      curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
+      curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
       curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, curl_off_t(request.body.size()));
     }
     std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> header_list(nullptr,

@@ -171,7 +171,13 @@ class RefusingS3Handler(BaseHTTPRequestHandler):
 
     def do_PUT(self):
         content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        if content and self.server.is_full:
+        if "Content-Length" not in self.headers:
+            self.send_reply(411, b"<Error><Code>MissingContentLength</Code></Error>")
+        elif self.server.is_put_denied:
+            self.send_reply(403, b"<Error><Code>AccessDenied</Code></Error>")
+        elif len(self.server.objects) >= self.server.max_object_count:
+            self.send_reply(403, b"<Error><Code>QuotaExceeded</Code></Error>")
+        elif content and self.server.is_full:
             self.send_reply(500, b"<Error><Code>InternalError</Code></Error>")
         else:
             self.server.objects[unquote(self.path)] = content
@@ -201,6 +207,7 @@ class RefusingS3Handler(BaseHTTPRequestHandler):
 def s3_server(monkeypatch):
     with ThreadingHTTPServer(("127.0.0.1", 0), RefusingS3Handler) as server:
         server.objects, server.is_full = {}, False
+        server.is_put_denied, server.max_object_count = False, 1000
         threading.Thread(target=server.serve_forever, daemon=True).start()
         monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{server.server_port}")
         monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test")
@@ -222,3 +229,20 @@ def test_backup_is_deleted_from_a_full_s3_store(source, s3_server):
     source.cli.run("backup", "delete", backup["id"], "--from", store.url)
     assert not any(s3_server.objects.values())
     assert source.cli.run("backup", "list", "--from", store.url)["backups"] == []
+
+
+def test_backup_is_deleted_from_a_bucket_at_its_quota(source, s3_server):
+    store = Store("s3://backups/eu", None)
+    backup = source.back_up("one", store)
+    s3_server.max_object_count = len(s3_server.objects)
+    source.cli.run("backup", "delete", backup["id"], "--from", store.url)
+    assert not any(s3_server.objects.values())
+
+
+def test_refused_deletion_removes_nothing(source, s3_server):
+    store = Store("s3://backups/eu", None)
+    backup = source.back_up("one", store)
+    objects = dict(s3_server.objects)
+    s3_server.is_put_denied = True
+    error = source.cli.run_failing("backup", "delete", backup["id"], "--from", store.url)
+    assert "AccessDenied" in error and s3_server.objects == objects
