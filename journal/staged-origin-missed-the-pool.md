@@ -6,7 +6,7 @@
 
 **Cause.** The new holder asked the space pool for the snapshot's size, was told to wait, and did not repeat its request. The controller repeated the order after 5 s, which is also when the pool takes an unused grant back.
 
-**Fix.** The node repeats the request every 100 ms while it waits for the pool. The other callers of the pool were read for the same mistake, and each is repeated by its node or its peer.
+**Fix.** The node repeats the request every 100 ms while it waits for the pool.
 
 **Cost.** None.
 

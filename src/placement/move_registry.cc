@@ -17,13 +17,15 @@ bool MoveRegistry::is_under_way(PairId pair_id) const {
   return task != nullptr && task->move && task->move->reason != MoveReason::kStandby;
 }
 
+bool MoveRegistry::can_move(const Node& node, const ReportedReplica& replica) const {
+  // A move that has ended since refresh_moves() starts its cooldown there.
+  return !moved_at_.contains(replica.pair_id) && find_paired_peer(node, replica) != nullptr &&
+         (!moves_.contains(replica.pair_id) || is_under_way(replica.pair_id));
+}
+
 bool MoveRegistry::move_replica(const Node& node, const ReportedReplica& replica, Move move,
                                 Time now) {
-  if (moved_at_.contains(replica.pair_id) || find_paired_peer(node, replica) == nullptr) {
-    return false;
-  }
-  // A move that has ended since refresh_moves() starts its cooldown there.
-  if (moves_.contains(replica.pair_id) && !is_under_way(replica.pair_id)) return false;
+  if (!can_move(node, replica)) return false;
   move.source = replica.peer;
   move.replaced = node.index;
   if (!tracker_.add_move(replica, move, now)) return false;

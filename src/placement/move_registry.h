@@ -20,6 +20,8 @@ class MoveRegistry {
   // Moves `replica` off `node`, with its peer as the source, and sets these two in `move`. Returns
   // whether it did.
   bool move_replica(const Node& node, const ReportedReplica& replica, Move move, Time now);
+  // False while the pair is degraded, or for a while after its last move has ended or failed.
+  [[nodiscard]] bool can_move(const Node& node, const ReportedReplica& replica) const;
   // Swaps the roles if `replica` is the primary and its peer is fit. Returns whether it did.
   bool swap_roles(const Node& node, const ReportedReplica& replica, Time now);
   // Deletes the move's candidate too, but no standby. A move that is cutting over continues.

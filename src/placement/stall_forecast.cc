@@ -40,11 +40,14 @@ std::optional<std::uint64_t> find_missing_bytes(const Scheduler& scheduler, cons
   return std::nullopt;
 }
 
-// A node reports only the replicas that it trusts.
+// An inventory includes replicas that wait for a witness, but a list of degraded replicas has only
+// those that can serve alone.
 bool is_survivor(const Scheduler& scheduler, const Node& node, PairId pair_id) {
   if (!node.is_reporting || node.find_replica(pair_id) == nullptr) return false;
   const Task* task = scheduler.get_queue().find_task(pair_id);
-  return task == nullptr || std::ranges::none_of(task->survivors, [&](const Survivor& survivor) {
+  if (task == nullptr || !task->is_degraded()) return true;
+  return std::ranges::count(task->survivors, node.index, &Survivor::node) > 0 &&
+         std::ranges::none_of(task->survivors, [&](const Survivor& survivor) {
            return survivor.peer == node.index && survivor.is_peer_unusable;
          });
 }

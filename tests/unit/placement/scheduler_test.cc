@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "placement/stall_forecast.h"
 #include "placement/status_reporter.h"
 
 namespace bulkhead::placement {
@@ -332,6 +333,21 @@ TEST_F(SharedRackTest, ReportsPairAndMovesItsMirror) {
   EXPECT_EQ(grants.copies(0).purpose(), pb::CopyGrant::MOVE);
   EXPECT_EQ(grants.copies(0).replaced_node_id(), 2);
   EXPECT_EQ(grants.copies(0).target().node_id(), 3);
+}
+
+TEST_F(SharedRackTest, MemberThatCannotServeAloneIsNoSurvivor) {
+  const auto count_unavailable = [&] {
+    run_for(seconds(1));
+    pb::ForecastStop request;
+    request.set_server_name("server-0");
+    return forecast_stop(scheduler_, request, 1, now_).value().unavailable_count();
+  };
+  reports_[2].mutable_inventory();
+  const pb::ReplicaReport& primary = degrade_volume(/*has_waiting_writer=*/false);
+  EXPECT_EQ(count_unavailable(), 1);
+  pb::ReplicaReport& mirror = *reports_[1].add_degraded_replicas() = primary;
+  mirror.set_peer_node_id(1);
+  EXPECT_EQ(count_unavailable(), 0);
 }
 
 TEST_F(SharedRackTest, MoveOfVolumeThatOutgrowsItsTargetWaitsForSpace) {
