@@ -16,6 +16,8 @@ namespace {
 
 // Precedes the layers in a manifest. In format 3 their count is there, which cannot be this.
 constexpr std::uint32_t kRankedLayersMarker = ~std::uint32_t{0};
+// No manifest has room for more images.
+constexpr ImageSlot kMaxSlotCount = 4 * kGiB / Geometry::kSnapshotEntrySize;
 
 constexpr ImageSlot kFormat3SlotCount = 256;
 struct Format3Layer {
@@ -634,10 +636,10 @@ void Lineage::encode(std::string& output) const {
   append_value(output, origin_.slot);
   append_value(output, kRankedLayersMarker);
   append_array(output, layers_);
-  append_array(output, ranks_);
   append_value(output, static_cast<std::uint32_t>(images_.size()));
   for (const auto& [slot, image] : images_) {
     append_value(output, slot);
+    append_value(output, ranks_[slot]);
     append_value(output, image.counts);
     if (slot == kHeadSlot) continue;
     append_value(output, static_cast<std::uint8_t>(image.is_deleted));
@@ -645,12 +647,17 @@ void Lineage::encode(std::string& output) const {
   }
 }
 
-bool Lineage::decode_images(Decoder& decoder) {
+bool Lineage::decode_images(Decoder& decoder, bool has_ranks) {
   std::uint32_t image_count = 0;
   if (!decoder.read_value(image_count)) return false;
   for (; image_count > 0; --image_count) {
     ImageSlot slot = 0;
-    if (!decoder.read_value(slot) || slot >= ranks_.size()) return false;
+    if (!decoder.read_value(slot) || slot < ranks_.size() ||
+        slot >= (has_ranks ? kMaxSlotCount : kFormat3SlotCount)) {
+      return false;
+    }
+    ranks_.resize(slot + 1, kNoRank);
+    if (has_ranks && !decoder.read_value(ranks_[slot])) return false;
     Image& image = images_[slot];
     std::uint8_t is_deleted = 0;
     if (!decoder.read_value(image.counts) ||
@@ -668,12 +675,9 @@ bool Lineage::decode_images(Decoder& decoder) {
 // see, oldest first, makes them consecutive.
 bool Lineage::decode_format3_layers_and_images(Decoder& decoder) {
   std::vector<Format3Layer> layers;
-  ranks_.assign(kFormat3SlotCount, kNoRank);
-  if (!decoder.read_array(layers) || !decode_images(decoder)) return false;
+  if (!decoder.read_array(layers) || !decode_images(decoder, /*has_ranks=*/false)) return false;
   std::vector<ImageSlot> slots;
   for (const auto& [slot, image] : images_) slots.push_back(slot);
-  ranks_.resize(slots.empty() ? 0 : slots.back() + 1);
-  ranks_.shrink_to_fit();
   std::ranges::stable_sort(slots, [&](ImageSlot left, ImageSlot right) {
     const auto layer = std::ranges::find_if(layers, [&](const Format3Layer& other) {
       return other.has_viewer(left) != other.has_viewer(right);
@@ -695,10 +699,9 @@ bool Lineage::decode_format3_layers_and_images(Decoder& decoder) {
 
 bool Lineage::has_valid_ranks() const {
   std::vector<bool> is_used(images_.size());
-  for (ImageSlot slot = 0; slot < ranks_.size(); ++slot) {
+  for (const auto& [slot, image] : images_) {
     const ImageRank rank = ranks_[slot];
-    if (rank == kNoRank && !images_.contains(slot)) continue;
-    if (!images_.contains(slot) || rank >= is_used.size() || is_used[rank]) return false;
+    if (rank >= is_used.size() || is_used[rank]) return false;
     is_used[rank] = true;
   }
   return std::ranges::all_of(layers_, [&](const Layer& layer) {
@@ -712,7 +715,7 @@ bool Lineage::decode(Decoder& decoder) {
   if (!decoder.read_value(origin_id) || !decoder.read_value(origin_.slot)) return false;
   const bool is_decoded =
       decoder.skip_value(kRankedLayersMarker)
-          ? decoder.read_array(layers_) && decoder.read_array(ranks_) && decode_images(decoder)
+          ? decoder.read_array(layers_) && decode_images(decoder, /*has_ranks=*/true)
           : decode_format3_layers_and_images(decoder);
   if (!is_decoded || !has_valid_ranks() ||
       !std::ranges::is_sorted(layers_, std::less_equal(), &Layer::number)) {

@@ -232,7 +232,7 @@ class Lineage {
   // Gives `slot`, which has no rank, the one after that of `source`, and so the same layers.
   void insert_rank(ImageSlot slot, ImageSlot source);
   void erase_rank(ImageSlot slot);
-  [[nodiscard]] bool decode_images(Decoder& decoder);
+  [[nodiscard]] bool decode_images(Decoder& decoder, bool has_ranks);
   // For format 3, whose layers have one bit for each slot.
   [[nodiscard]] bool decode_format3_layers_and_images(Decoder& decoder);
   [[nodiscard]] bool has_valid_ranks() const;

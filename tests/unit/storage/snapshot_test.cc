@@ -260,6 +260,8 @@ TEST(DeletedOriginTest, ThousandsTakeNoSnapshotsFromTheVolumeAndFitTheirManifest
   }
   store.run_until_idle();
   EXPECT_EQ(store->get_pinned_bytes(), 2 * kChunkSize);
+  // The 255 snapshots have no metadata, and the free slots between them take no space.
+  EXPECT_LT(read_manifest_size(store), kMaxSnapshotCount * 100);
   EXPECT_EQ(store.read(make_snapshot_id(1), 0, 2), (Tags{1, 0}));
 }
 
