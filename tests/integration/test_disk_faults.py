@@ -4,6 +4,7 @@ import errno
 import mmap
 import os
 import shutil
+import struct
 
 import nbd
 import pytest
@@ -75,6 +76,33 @@ def test_scrub_repairs_a_bad_block_that_nobody_reads(start_cluster):
     wait_until(lambda: read_metrics(cluster, volume["mirror"])["server_repaired_blocks_total"],
                "the scrub has repaired the block")
     cluster.kill_processes(volume["primary"])
+    assert read_range(handle, MIB) == DATA
+
+
+def test_scrub_replaces_both_copies_of_a_table_page_before_a_restart_needs_them(start_cluster):
+    cluster, volume, handle = start_cluster_with_data(
+        start_cluster, set=["server.scrub_interval=500ms"])
+    server = volume["primary"]
+
+    def read_disk(offset, size):
+        with get_disk_path(cluster, server).open("rb") as disk:
+            return os.pread(disk.fileno(), size, offset)
+
+    # The table has one page, whose two slots follow the superblock, the log and the manifest.
+    log_area_size, manifest_area_size = struct.unpack("<QQ", read_disk(SUPERBLOCK_OFFSET + 40, 16))
+    offset = SUPERBLOCK_OFFSET + 2 * BLOCK_SIZE + 3 * log_area_size + 2 * manifest_area_size
+
+    def has_two_copies():
+        page = read_disk(offset, BLOCK_SIZE)
+        return any(page) and page == read_disk(offset + BLOCK_SIZE, BLOCK_SIZE)
+
+    wait_until(has_two_copies, "a checkpoint has written the table")
+    overwrite_disk(cluster, server, offset, bytes(2 * BLOCK_SIZE))
+    wait_until(has_two_copies, "the scrub has replaced the page")
+    cluster.kill_processes(server, volume["mirror"])
+    cluster.start_processes(server, volume["mirror"])
+    cluster.wait_for_health("volume")
+    cluster.kill_processes(volume["mirror"])
     assert read_range(handle, MIB) == DATA
 
 

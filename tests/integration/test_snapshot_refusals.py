@@ -1,6 +1,7 @@
 """Snapshots, reverts, clones and moves are refused if they do not fit, and only then."""
 
 import contextlib
+from dataclasses import replace
 
 from harness import (MIB, connect_nbd, generate_data, poll_command, read_range, wait_until,
                      write_range)
@@ -35,6 +36,25 @@ def test_revert_of_a_trimmed_volume_needs_no_space(start_cluster):
     handle.shutdown()
     cluster.cli.run("volume", "detach", "db")
     check_has_space(api.send("POST", f"{VOLUMES}/db/snapshots/one/revert"))
+
+
+def test_deleted_snapshots_with_clones_leave_room_for_a_snapshot(start_cluster):
+    cluster = start_cluster(servers_per_zone=2, server_capacity="2GiB")
+    api = replace(RetryingApi.load(cluster.config_path), validates_responses=False)
+    volume = cluster.create_volume("db", MIB)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    for index in range(257):
+        if index % 64 == 0:
+            write_range(handle, generate_data(4096, index))
+        check_has_space(api.send("POST", f"{VOLUMES}/db/snapshots", {"name": "one"}))
+        check_has_space(send_clone_request(api, volume, f"clone-{index}"))
+        api.call("DELETE", f"{VOLUMES}/db/snapshots/one")
+    cluster.kill_processes(*FIRST_PAIR)
+    cluster.start_processes(*FIRST_PAIR)
+    for index in (0, 64, 255, 256):
+        cluster.wait_for_health(f"clone-{index}")
+        clone_handle = connect_nbd(cluster.attach_volume(f"clone-{index}"))
+        assert read_range(clone_handle, 4096) == generate_data(4096, index - index % 64)
 
 
 def test_clone_fits_after_a_cancelled_resize(start_cluster):
