@@ -11,13 +11,15 @@ always exists: a new snapshot, or a reverted head, is inserted right after the i
 that are not deleted. An image costs the manifest less than its budget of 512 bytes however many there are. A manifest of format 3 is converted while it is read, by sorting the images by their layers.
 
 Four searches would have been quadratic in the images, which 255 had hidden: for a fold, for redundant layers, for an image by its id, and for the space that each clone's purge frees, which every
-space report asks. Each now has an index or takes one pass. Replay must choose the same folds as the release that wrote the log, so the first two return what they did before.
+space report asks. Each now has an index or takes one pass. Replay must choose the same folds as the release that wrote the log, so the first two return what they did before. A temporary build compared every search for a fold with the earlier one, and wrote its manifests
+in the earlier encoding; 2,000 seeds of the model test passed with it.
 
 | Option | Why not |
 |---|---|
 | More bits | It only moves the limit |
 | A bit set of variable length | 32,768 images with a layer each take 128 MiB in every checkpoint |
 | Ranges of slots in the order of creation | Alternating reverts give a layer one range for every other image |
+| Storing the ranks as an array by slot | It was tried. Free slots then take space that the manifest's budget does not cover |
 | Continuing the volume in a clone of itself | It works only without live snapshots, and ends at the limit of 16 clones in a chain |
 | An automatic move | It needs a third server, and stores the volume again |
 
