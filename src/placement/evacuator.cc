@@ -14,7 +14,8 @@ constexpr std::size_t kMaxInspectedCount = 32;
 
 // The least copying per byte of space, and then the fewest moves.
 auto rank_by_copy_cost(const ReportedReplica* replica) {
-  return std::tuple(8 * replica->stored_bytes / std::max(replica->size_bytes, 1UL),
+  return std::tuple(8 * (replica->stored_bytes + replica->pinned_bytes) /
+                        std::max(replica->get_occupied_bytes(), 1UL),
                     ~replica->size_bytes, replica->pair_id);
 }
 
@@ -27,7 +28,7 @@ std::vector<const ReportedReplica*> take_replicas(
   for (const ReportedReplica* replica : replicas) {
     if (!is_movable(*replica)) continue;
     taken.push_back(replica);
-    freed_bytes += replica->size_bytes;
+    freed_bytes += replica->get_occupied_bytes();
     if (freed_bytes >= size_bytes) return taken;
   }
   return {};
@@ -317,7 +318,8 @@ std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
   for (const NodeIndex index : pool) {
     for (const ReportedReplica& replica : zone_.get_node(index).replicas) {
       const Task* task = queue_.find_task(replica.pair_id);
-      if ((task == nullptr || task->is_standby()) && zone_.get_node(replica.peer).is_reporting) {
+      if ((task == nullptr || task->is_standby()) &&
+          moves_.can_move(zone_.get_node(index), replica)) {
         replicas.push_back(&replica);
       }
     }
@@ -325,7 +327,7 @@ std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
   std::ranges::sort(replicas, {}, rank_by_copy_cost);
   // Replicas that fit on a typical node are preferred, because they leave the emptiest ones free.
   auto taken = take_replicas(replicas, size_bytes, [&](const ReportedReplica& replica) {
-    return replica.size_bytes <= other_free_bytes / other_count * pool.size();
+    return replica.get_occupied_bytes() <= other_free_bytes / other_count * pool.size();
   });
   if (!taken.empty()) return taken;
 

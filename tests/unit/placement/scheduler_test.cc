@@ -70,6 +70,36 @@ class SchedulerTest : public testing::Test {
   std::map<NodeIndex, pb::NodeReport> reports_;
 };
 
+TEST_F(SchedulerTest, RoomIsNotMadeWithAVolumeWhoseSnapshotsFitNowhere) {
+  pb::NodeDescription& description = descriptions_.emplace_back(descriptions_[2]);
+  description.mutable_member()->set_node_id(4);
+  description.mutable_member()->set_server_name("server-3");
+  description.set_rack("rack-3");
+  scheduler_.add_node(description);
+  scheduler_.set_registered_nodes(descriptions_);
+  for (const NodeIndex index : {0, 2, 3}) {
+    reports_[index].set_provisioned_bytes(kTiB - 6 * kGiB);
+    reports_[index].mutable_inventory();
+  }
+  constexpr std::uint64_t kTrimmedId = 8;
+  constexpr std::uint64_t kWrittenId = 9;
+  for (const NodeIndex index : {0, 2}) {
+    for (const std::uint64_t id : {kTrimmedId, kWrittenId}) {
+      pb::ReplicaReport& replica = *reports_[index].mutable_inventory()->add_replicas();
+      replica.set_volume_id(id);
+      replica.set_size_bytes(4 * kGiB);
+      id == kTrimmedId ? replica.set_pinned_bytes(12 * kGiB) : replica.set_stored_bytes(4 * kGiB);
+      replica.set_peer_node_id(3 - index);
+    }
+  }
+  stop_node(1);
+  degrade_volume(/*has_waiting_writer=*/true).set_size_bytes(8 * kGiB);
+  run_for(seconds(5));
+  const pb::Grants grants = scheduler_.issue_grants(0, 1, now_);
+  ASSERT_EQ(grants.copies_size(), 1);
+  EXPECT_EQ(grants.copies(0).volume_id(), kWrittenId);
+}
+
 TEST_F(SchedulerTest, UndeliveredReportsAreNotSilence) {
   reports_.erase(2);
   receive_delay_ = seconds(3);
