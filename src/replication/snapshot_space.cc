@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kSpaceRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kSpaceRefusalLifetime = 5 * kSpaceRetryInterval;
+// How long a write waits for the release of former members before further volumes move away.
+constexpr Duration kMaxReleaseWait = std::chrono::seconds(10);
 // A mirror grants this much more than is needed, but only a small part of its free space, and
 // only while all of its grants stay below a percentage of its capacity.
 constexpr std::uint64_t kMaxExtraGrant = 32 * kMiB;
@@ -118,6 +120,7 @@ bool SnapshotSpace::make_room_for_pinning(std::uint64_t byte_count) {
     const Time now = runtime_.get_time();
     std::erase_if(refusal_times_,
                   [&](const auto& entry) { return now - entry.second >= kSpaceRefusalLifetime; });
+    if (refusal_times_.empty()) refusing_since_ = now;
     refusal_times_[byte_count] = now;
   }
   return false;
@@ -154,11 +157,15 @@ bool SnapshotSpace::is_low() const {
       get_capacity_part(kLowSpacePercent), sizes.empty() ? 0 : compute_needed_bytes(sizes.back()));
   std::uint64_t available_bytes = replicas_.compute_unreserved_bytes();
   if (available_bytes >= needed_bytes) return false;
+  const bool awaits_releases =
+      sizes.empty() || runtime_.get_time() - refusing_since_ < kMaxReleaseWait;
   bool has_snapshots = !accounts_.empty();  // Also a deleted one that has clones.
   for (const auto& [id, replica] : replicas_.get_replicas()) {
-    // Its space returns once the new member has fetched the snapshots.
-    if (replica.is_former_member())
+    // Its space returns once the new member has fetched the snapshots, unless it needs an operator.
+    if (awaits_releases && replica.is_former_member() &&
+        replica.decide_release() < Disposal::kKeepLaterWrites) {
       available_bytes += replica.get_stored().size + store_.get_pinned_bytes(id);
+    }
     has_snapshots |= replica.is_member() && !replicas_.get_snapshots().get_snapshots(id).empty();
   }
   return has_snapshots && available_bytes < needed_bytes;

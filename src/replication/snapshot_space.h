@@ -97,6 +97,7 @@ class SnapshotSpace {
   std::map<PairId, Account> accounts_;
   std::uint64_t set_aside_bytes_ = 0;            // The sum of the mirrors' grants.
   std::map<std::uint64_t, Time> refusal_times_;  // By the bytes that a write would pin.
+  Time refusing_since_;                          // Without a break.
   absl::btree_set<PairId> blocked_fetch_ids_;
   std::uint64_t generation_ = 0;
   Timer return_timer_{runtime_};

@@ -9,6 +9,8 @@ from harness.nbd_client import poll_command
 from harness.placement import disable_optional_copies, limit_placement
 from harness.zone_load import list_servers
 from test_activity import list_events
+from test_kept_copies import list_kept_copies
+from test_kept_copy_targets import keep_copies_on_all_other_servers
 
 BLOCK = generate_data(4 * KIB)
 
@@ -144,3 +146,18 @@ def test_further_holders_of_a_snapshot_take_the_space_of_other_shards(start_clus
         cluster.cli.run("volume", "create", name, "--zone", "a", "--from-snapshot", "image@base",
                         "--timeout", "20s", "--retries", 100)
         assert read_range(connect_nbd(cluster.attach_volume(name)), len(BLOCK)) == BLOCK
+
+
+def test_volume_moves_off_servers_whose_space_a_kept_copy_takes(start_cluster):
+    size = 20 * MIB
+    cluster, _, _ = keep_copies_on_all_other_servers(
+        start_cluster, 16 * MIB, server_capacity="64MiB")
+    with limit_placement(cluster, list(list_kept_copies(cluster))):
+        cluster.create_volume("tenant", size)
+        cluster.create_volume("neighbor", 12 * MIB)
+    handle = connect_nbd(cluster.attach_volume("tenant"))
+    write_range(handle, generate_data(size, 1))
+    cluster.cli.run("snapshot", "create", "tenant@daily")
+    for offset in range(0, size, MIB):
+        buffer = nbd.Buffer.from_bytearray(bytearray(generate_data(MIB, 2)))
+        assert poll_command(handle, handle.aio_pwrite(buffer, offset), 60)
