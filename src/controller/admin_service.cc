@@ -41,6 +41,8 @@ Status require_second_feature_level(const ZoneState& zone) {
 const char* get_durable_action(const Request& request) {
   if (request.has_attach_volume()) return "attach";
   if (request.has_delete_volume()) return "deletion";
+  // The members have stored only its operation, which a rebuild would find pending.
+  if (request.update_volume().size_bytes() != 0) return "resize";
   return request.has_undelete_volume() ? "undelete" : nullptr;
 }
 
@@ -453,7 +455,8 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
     const Request& request = call->get_request();
     const pb::VolumeRecord& record = *zone_.volumes.find(id);
     Result<pb::ControllerReply> reply = make_volume_reply(request, record);
-    if (get_volume_size(record) < request.update_volume().size_bytes()) {
+    const bool is_aborted_resize = get_volume_size(record) < request.update_volume().size_bytes();
+    if (is_aborted_resize) {
       reply = make_error(StatusCode::kAborted,
                          "the resize was rolled back, cancelled or replaced, and volume {} has {}: "
                          "repeat it with a new idempotency key",
@@ -469,7 +472,7 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
       has_committed ? call->send_reply(reply) : reply_after_confirmation(call, reply);
     };
     const char* action = get_durable_action(request);
-    if (action == nullptr) return send_reply();
+    if (action == nullptr || is_aborted_resize) return send_reply();
     wait_until_stored(call, id, action, [this, call, id, send_reply] {
       call->get_request().has_delete_volume() ? configs_.fence_segments(id, send_reply)
                                               : send_reply();

@@ -128,18 +128,21 @@ void HintManager::store_second_copy(VolumeId id, NodeId member_id,
 
 bool HintManager::can_store_hints() const { return zone_.feature_level >= FeatureLevel::kLevel3; }
 
-void HintManager::push_config(VolumeId id, const NodeSet& node_ids, NodesCallback on_done) {
+void HintManager::push_config(VolumeId id, const NodeSet& node_ids, std::uint64_t version,
+                              NodesCallback on_done) {
   const auto acknowledged_ids = std::make_shared<NodeSet>();
   CompletionCounter counter(scope_.wrap([acknowledged_ids, on_done = std::move(on_done)]() mutable {
     on_done(std::move(*acknowledged_ids));
   }));
   for (const NodeId node_id : node_ids) {
-    nodes_.get_channel(node_id).fence(
-        id, [acknowledged_ids, node_id,
-             count_down = counter.add_callback()](bool is_acknowledged) mutable {
-          if (is_acknowledged) acknowledged_ids->insert(node_id);
-          count_down();
-        });
+    auto on_fenced = [acknowledged_ids, node_id,
+                      count_down = counter.add_callback()](bool is_acknowledged) mutable {
+      if (is_acknowledged) acknowledged_ids->insert(node_id);
+      count_down();
+    };
+    NodeChannel& channel = nodes_.get_channel(node_id);
+    version != 0 ? channel.confirm_version(id, version, std::move(on_fenced))
+                 : channel.fence(id, std::move(on_fenced));
   }
   counter.finish();
 }
@@ -147,7 +150,8 @@ void HintManager::push_config(VolumeId id, const NodeSet& node_ids, NodesCallbac
 void HintManager::push_to_members(VolumeId id, absl::AnyInvocable<void(MemberAnswers)> on_done) {
   const pb::VolumeRecord* record = zone_.volumes.find(id);
   if (record == nullptr) return on_done({});
-  push_config(id, collect_member_ids(*record),
+  // A channel remembers a version until it sends a later one, which a tombstone never has.
+  push_config(id, collect_member_ids(*record), record->is_deleted() ? 0 : record->version(),
               [this, id, is_deleted = record->is_deleted(),
                on_done = std::move(on_done)](const NodeSet& acknowledged_ids) mutable {
                 MemberAnswers answers{acknowledged_ids, acknowledged_ids};
@@ -166,7 +170,7 @@ void HintManager::store_hints(VolumeId id, const NodeSet& node_ids, NodesCallbac
     zone_.hints.add_hint(node_id, hint);
     nodes_.get_channel(node_id).push_hint(hint);
   }
-  push_config(id, node_ids, std::move(on_done));
+  push_config(id, node_ids, /*version=*/0, std::move(on_done));
 }
 
 // The search starts at the volume's random id, so a later change finds the same holders.

@@ -47,8 +47,10 @@ class HintManager {
 
   void store_pair(VolumeId id, const char* action, bool needs_member, Time deadline,
                   const Completion& completion);
-  // Calls back with the nodes that have acknowledged the volume's config.
-  void push_config(VolumeId id, const NodeSet& node_ids, NodesCallback on_done);
+  // Calls back with the nodes that have acknowledged the volume's config. Unless `version` is 0, an
+  // earlier acknowledgement of it counts. See NodeChannel::confirm_version().
+  void push_config(VolumeId id, const NodeSet& node_ids, std::uint64_t version,
+                   NodesCallback on_done);
   void push_to_members(VolumeId id, absl::AnyInvocable<void(MemberAnswers)> on_done);
   void store_hints(VolumeId id, const NodeSet& node_ids, NodesCallback on_done);
   // Up to `count` nodes that are up and have room for the hint, each of another server than the

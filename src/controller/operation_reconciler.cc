@@ -214,9 +214,13 @@ void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {
     active_ids_.erase(id);
     return;
   }
+  const bool has_grown = record.size_bytes() > current.size_bytes();
   configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest,
-                         scope_.wrap([this, id, resize_outcome] {
+                         scope_.wrap([this, id, resize_outcome, has_grown] {
                            active_ids_.erase(id);
+                           // A caller that has timed out then need not wait for another flush.
+                           if (has_grown)
+                             hints_.store_record(id, "resize", Time::min(), [](const Status&) {});
                            notify_waiters(id, resize_outcome);
                          }));
 }

@@ -374,5 +374,23 @@ TEST(HintTableTest, BoundsTheBytesOfANode) {
   EXPECT_TRUE(table.has_room(NodeId(1), hint));
 }
 
+TEST_F(HintTest, ResizeOutlivesEtcdAndAMember) {
+  world_.run_for(1s);
+  // The members confirm the operation, and then miss the commit of its outcome for a while.
+  const PendingReply reply = start_call("volume {name: 'v'} update_volume {size_bytes: 8192}");
+  wait_until([&] {
+    return std::ranges::all_of(std::array{0, 1}, [&](int index) {
+      return !nodes_[index].configs.begin()->second.operations().empty();
+    });
+  });
+  for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).process.pause();
+  world_.run_for(500ms);
+  if (!reply->has_value()) resume_nodes({1, 2});
+  ASSERT_TRUE(wait_for_reply(reply).ok());
+  world_.get_fabric().reset_connections("server-2");
+  lose_etcd_and_primary({2});
+  EXPECT_EQ(get_volume("v").config().size_bytes(), 8192);
+}
+
 }  // namespace
 }  // namespace bulkhead
