@@ -6,10 +6,12 @@
 
 **Wrong guess.** Purging every clone that shows one of the two conditions looked sufficient. But a clone whose create succeeded long ago, and that was never attached, shows the same after a server failure, or just after both members have restarted. It may be the last copy of its snapshot.
 
-**Fix.** From feature level 3 the record says that the create is unfinished. `CloneFinisher` commits its outcome, with or without a caller, and success is reported only after that commit. An unfinished clone that fails is purged, unless it has been attached, snapshotted or deleted meanwhile. A rebuild of etcd clears the state, because the backup may precede the success.
+**Fix.** From feature level 3 the record says that the create is unfinished. `CloneFinisher` commits its outcome, with or without a caller, and success is reported only after that commit. An unfinished clone that fails is purged, unless it has been attached, snapshotted or deleted meanwhile.
+
+A rebuild of etcd at first cleared the state, because the backup may precede the success, so a clone that failed afterwards stayed. The members' config now has the state, and success is reported only once they have stored its end. A rebuild keeps it if both members confirm their config. It still clears it after a member's restart: an old disk shows a created clone as unfinished, and purging that could lose data. The config's version alone was no evidence, because a clone from below level 3 succeeds with its first version.
 
 The simulator then found that a repeated create was told that its volume had been created and deleted. It now gets the cause of the failure.
 
-**Cost.** One more write to etcd for each clone. Below level 3, and after a rebuild during the create, the volume stays and the error says to delete it.
+**Cost.** One more write to etcd for each clone. Below level 3, and after a rebuild during the create in which a member had restarted or was lost, the volume stays and the error says to delete it.
 
 **Tests.** `CloneFinisherTest`. The simulator's tenant no longer deletes a failed clone.

@@ -28,6 +28,8 @@ void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
   record.set_primary_node_id(config.primary().node_id());
   record.set_mirror_node_id(config.mirror().node_id());
   if (config.were_replicas_created()) record.set_were_replicas_created(true);
+  record.set_clone_state(config.is_unfinished_clone() ? pb::VolumeRecord::CLONE_UNFINISHED
+                                                      : pb::VolumeRecord::CLONE_UNKNOWN);
   record.set_iops_limit(config.limits().iops());
   record.set_bytes_per_second_limit(config.limits().bytes_per_second());
 }
@@ -381,6 +383,16 @@ bool ZoneRebuilder::is_blank(const Volume& volume) const {
          get_segment_offset(volume.record) >= get_volume_size(owner->second.record);
 }
 
+// Whether the pair is of a clone that nobody can have used. A create or an attach succeeds only
+// once a member has stored it, so it takes members that cannot have lost a config to show that.
+bool ZoneRebuilder::is_unfinished_clone(const Volume& volume) const {
+  const auto owner = volumes_.find(get_owner_id(volume.record));
+  if (owner == volumes_.end()) return false;
+  const pb::VolumeRecord& record = owner->second.record;
+  return record.clone_state() == pb::VolumeRecord::CLONE_UNFINISHED && !record.is_deleted() &&
+         record.attachment_number() == 0 && has_current_members(owner->second);
+}
+
 // The volume was deleted, or has moved to missing nodes, whose reports will bring it back. Its
 // record is dropped; a tombstone could destroy data.
 bool ZoneRebuilder::was_deleted(const Volume& volume) const {
@@ -565,8 +577,10 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
     if (record.is_unconfirmed()) {
       ++unconfirmed_count_;
     } else {
-      if (!is_blank(volume)) record.set_were_replicas_created(true);
-      record.clear_clone_state();  // The create may have succeeded after the backup.
+      if (!is_unfinished_clone(volume)) {
+        if (!is_blank(volume)) record.set_were_replicas_created(true);
+        record.clear_clone_state();
+      }
       record.set_version(counter_floor_);
       record.set_epoch(counter_floor_);
       // Every segment then takes the volume's fields again.

@@ -73,6 +73,7 @@ class ZoneRebuilder {
   [[nodiscard]] bool is_zone_accepted() const;
   [[nodiscard]] bool is_accepted(const Volume& volume) const;
   [[nodiscard]] bool is_blank(const Volume& volume) const;
+  [[nodiscard]] bool is_unfinished_clone(const Volume& volume) const;
   [[nodiscard]] bool was_deleted(const Volume& volume) const;
   [[nodiscard]] bool is_confirmed(const Volume& volume) const;
   [[nodiscard]] bool are_segments_confirmed(const pb::VolumeRecord& record) const;

@@ -22,6 +22,13 @@ class CloneFinisherTest : public SnapshotZoneTest {
     world_.run_for(200ms);
     id_ = VolumeId(get_volume("clone").config().volume_id());
   }
+  // The members then stop reporting their origin, as they do just after a restart.
+  void finish_clone() {
+    for (const std::uint64_t node_id : {1, 2})
+      get_report(node_id, id_).set_origin_cut_id(source_id_ + 1);
+    ASSERT_TRUE(wait_for_reply(reply_).ok());
+    for (const std::uint64_t node_id : {1, 2}) get_report(node_id, id_).clear_origin_cut_id();
+  }
   void make_replicas_unusable() {
     for (const std::uint64_t node_id : {1, 2})
       get_node(NodeId(node_id)).set_condition(id_, pb::ReplicaCondition::UNUSABLE);
@@ -69,10 +76,52 @@ TEST_F(CloneFinisherTest, NewLeaderPurgesAFailedCloneThatNobodyWaitsFor) {
   EXPECT_THAT(get_error_message(kCloneRequest), testing::HasSubstr("was not created"));
 }
 
-// A known issue: the rebuild cannot tell whether the create had succeeded.
-TEST_F(CloneFinisherTest, FailedCloneIsExpectedToRemainAfterALossOfEtcd) {
+TEST_F(CloneFinisherTest, FailedCloneIsPurgedAfterALossOfEtcd) {
   start_clone(1s);
   lose_etcd(read_all_keys());
+  make_replicas_unusable();
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(find_clone(), StatusCode::kNotFound);
+}
+
+TEST_F(CloneFinisherTest, FailedCloneIsPurgedAfterALossOfEtcdWithoutABackup) {
+  start_clone(1s);
+  lose_etcd();
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  ASSERT_EQ(find_clone(), StatusCode::kOk);
+  make_replicas_unusable();
+  EXPECT_EQ(find_clone(), StatusCode::kNotFound);
+}
+
+TEST_F(CloneFinisherTest, CloneThatWasCreatedAfterTheBackupIsKept) {
+  start_clone(10s);
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  finish_clone();
+  lose_etcd(backup);
+  make_replicas_unusable();
+  EXPECT_EQ(find_clone(), StatusCode::kOk);
+}
+
+TEST_F(CloneFinisherTest, CreatedCloneIsKeptIfOldDisksShowItAsUnfinished) {
+  start_clone(10s);
+  const pb::VolumeConfig unfinished = get_node(NodeId(1)).configs.at(id_);
+  finish_clone();
+  for (const std::uint64_t node_id : {1, 2}) {
+    get_node(NodeId(node_id)).configs.at(id_) = unfinished;
+    get_node(NodeId(node_id)).unchecked_volume_ids.insert(id_);
+  }
+  lose_etcd();
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  make_replicas_unusable();
+  EXPECT_EQ(find_clone(), StatusCode::kOk);
+}
+
+// A known issue: a rebuild cannot tell this from the case above.
+TEST_F(CloneFinisherTest, FailedCloneIsExpectedToRemainIfAMemberHasRestartedToo) {
+  start_clone(1s);
+  get_node(NodeId(1)).unchecked_volume_ids.insert(id_);
+  lose_etcd();
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   make_replicas_unusable();
   const StatusCode code = find_clone();
   ASSERT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kNotFound));
@@ -81,10 +130,7 @@ TEST_F(CloneFinisherTest, FailedCloneIsExpectedToRemainAfterALossOfEtcd) {
 
 TEST_F(CloneFinisherTest, CreatedCloneIsKeptWhenItsReplicasBecomeUnusable) {
   start_clone(10s);
-  for (const std::uint64_t node_id : {1, 2})
-    get_report(node_id, id_).set_origin_cut_id(source_id_ + 1);
-  ASSERT_TRUE(wait_for_reply(reply_).ok());
-  for (const std::uint64_t node_id : {1, 2}) get_report(node_id, id_).clear_origin_cut_id();
+  finish_clone();
   replace_leader();
   make_replicas_unusable();
   EXPECT_EQ(find_clone(), StatusCode::kOk);
