@@ -16,8 +16,13 @@ leader's term, and proves nothing about a later incarnation. The controller invi
 **Rejected.** A reset, even with a refused connection, is no proof, because a firewall causes both. The survivor could record a mere absence and then refuse to
 pair with that incarnation. That would also cover a loss of power, but a pair would need the controller to heal after some link failures.
 
-**Cost.** The leader has a second connection for each node, and one more TLS handshake for each after a takeover, spread over 10 ms for each node of the zone. That load was not
-measured, so a zone of 2,000 nodes or more opens no such connections. There, and until a node has connected, an exit with unread bytes still counts as silence.
+**Cost.** The leader has a second connection for each node, and one more TLS handshake for each after a takeover, spread over 10 ms for each node of the zone. A node connects only while it has a valid
+lease, so a leader with a backlog gets none of them. Until it has connected, an exit with unread bytes still counts as silence. The first fix opened no such connections in a
+zone of 2,000 nodes or more, which left the bug there. Removing that exception needed twice the listener's limit of 16,384 connections, or they would have displaced sessions.
 
-**Tests.** `test_stored_witness_needs_no_operator[exit_of_paused_peer]`, which fails without the fix, and `ExitWatchTest`, whose last test is the expected
-failure for a large zone. With the fix, 30 of 30 runs of the first scenario were served, and 4 of those had a socket that was reset.
+With `controller-scale --servers 2200 --volumes 20000 --creates 500 --repeats 0 --start-rate 100`, one run each on a shared machine at a load average near 95, the idle leader had 157 MiB
+with these connections and 109 MiB without, which is 22 KiB for each. It used 0.51 and 0.47 cores, and no lease lapsed in that stage or in the link cut. While the servers connected,
+260 and 30 leases lapsed. A takeover and larger zones were not measured.
+
+**Tests.** `test_stored_witness_needs_no_operator[exit_of_paused_peer]`, which fails without the fix, and `ExitWatchTest`, which includes a large zone.
+`ExitConnectionTest` covers the wait for a lease. With the fix, 30 of 30 runs of the first scenario were served, and 4 of those had a socket that was reset.

@@ -21,9 +21,20 @@ controller and placement only after the servers and the API know their addresses
 | "Not the leader" carries an address | It does not help in a partition |
 
 **Cost.** A second key in each renewal. A leader that a third of the servers reach keeps its term. So does one of an earlier
-release, which publishes no count, and a placement leader whose only alternative is the controller's stand-in. Until the
+release, which publishes no count. Until the
 takeover, the isolated leader records events that its servers are down. It has no mirror that is up, so it commits no failover.
 
-**Tests.** `LeadershipTest.StandbyReplacesALeaderThatNoServerReaches`, `StandbyReplacesALeaderThatFewServersReach`, and
+**Placement without a standby.** The first fix left a placement leader in place if its only alternative was the controller's stand-in, and writers then got no
+grants. The stand-in now counts the nodes that have a session with the controller, and takes over once the leader's count has been zero for 2 s. Without that wait, the failure of most
+servers would depose a sound leader, because the two counts expire at different moments. Any placement process used to displace a stand-in at once, so the two would have
+alternated. This stand-in publishes its count, its nodes keep probing placement, and a placement process returns once one of them reaches it. A fixed hold-off
+was rejected, because every attempt to return would interrupt the grants. It needs feature level 3, since earlier servers do not probe. Its cost is that
+servers keep trying placement during an outage.
+
+The stand-in first had the standby's rule. With 2,200 synthetic servers on starved threads, it then deposed a reachable leader five times in 90 s, because sessions with the controller
+outlasted those with placement. Creates wait while the stand-in leads, so a leader that a few servers reach now stays (the expected failure `PlacementLeaderThatFewNodesReachIsExpectedToStay`).
+
+**Tests.** `FallbackIssuerTest.ReplacesAPlacementLeaderUntilTheNodesReachItAgain`, `LeavesAPlacementLeaderWhileTheNodesFailAndReturn`,
+`LeadershipTest.StandbyReplacesALeaderThatNoServerReaches`, `StandbyReplacesALeaderThatFewServersReach`, and
 `PlacementServiceTest.StandbyReplacesALeaderThatNoServerReaches`. Two more in `LeadershipTest` show that the leader stays
 when half or all of the servers are silent.

@@ -21,6 +21,7 @@ table ip scenario {{
   set placements {{ type ipv4_addr; elements = {{ {placements} }} }}
   set partitioned {{ type ipv4_addr; }}
   set isolated {{ type ipv4_addr; }}
+  set unreachable {{ type ipv4_addr; }}
   set lossy {{ type ipv4_addr; }}
   set size_limited {{ type ipv4_addr; }}
   counter recovery {{ }}
@@ -40,6 +41,7 @@ table ip scenario {{
     ip saddr != @servers ip daddr @servers tcp dport {recovery_port} counter name relay
     ip daddr != @servers ip saddr @servers tcp sport {recovery_port} counter name relay
     ip saddr @servers ip daddr @servers jump between_servers
+    ip saddr @servers ip daddr @unreachable drop
     ip saddr @isolated drop
     ip daddr @isolated drop
     ip saddr @servers ip daddr @placements counter name placement
@@ -84,6 +86,10 @@ class Firewall:
 
     def set_isolated(self, processes: Iterable[Process]) -> None:
         self._replace_set("isolated", processes)
+
+    def set_unreachable(self, processes: Iterable[Process]) -> None:
+        """Drops only the packets that zone a's servers send to them."""
+        self._replace_set("unreachable", processes)
 
     def set_size_limited(self, servers: Iterable[Process]) -> None:
         """Drops their packets to other servers that are large enough to carry a write."""

@@ -12,7 +12,13 @@ Controller::Controller(Runtime& runtime, Network& network, Etcd& etcd, Controlle
       admin_server_(runtime,
                     {.is_leader = [this] { return is_serving() || election_->is_etcd_full(); },
                      .on_call = std::bind_front(&Controller::handle_call, this)}),
-      node_listener_(runtime, [this](NodeId id) { election_->record_node_contact(id); }) {}
+      node_listener_(runtime, [this](NodeId id, bool is_in_session) {
+        election_->record_node_contact(id);
+        // A server of an earlier level would not show a placement service that it is reachable
+        // again.
+        if (is_in_session && feature_level_ >= FeatureLevel::kLevel3)
+          fallback_issuer_->record_node_contact(id);
+      }) {}
 
 Status Controller::start() {
   BULKHEAD_ASSIGN_OR_RETURN(
@@ -21,10 +27,9 @@ Status Controller::start() {
   follower_ = std::make_unique<VolumeFollower>(runtime_, etcd_);
   election_ = std::make_unique<LeaderElection>(
       runtime_, etcd_, kControllerElectionPrefix, options_.name,
-      LeaderElection::Handlers{
-          .on_elected = [this] { start_term(); },
-          .on_deposed = [this] { end_term(); },
-          .get_receive_delay = [this] { return network_.get_receive_delay(); }});
+      LeaderElection::Handlers{.on_elected = [this] { start_term(); },
+                               .on_deposed = [this] { end_term(); },
+                               .network = &network_});
   feature_level_monitor_.emplace(runtime_, etcd_, kControllerSupportPrefix + options_.name,
                                  [this](FeatureLevel level) {
                                    feature_level_ = level;

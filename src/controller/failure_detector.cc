@@ -14,6 +14,8 @@ constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval + 100ms;
 constexpr Duration kMaxCountedTick = 200ms;
 // After a pause or a backlog this long, nodes may have given up on their connections.
 constexpr Duration kLongPause = 1s;
+// A handshake has two steps here. If each waits longer, a node cannot reconnect within its lease.
+constexpr Duration kLongHandshakeDelay = 200ms;
 constexpr Duration kReconnectionGrace = 2s;
 constexpr Duration kMaxGrace = 20s;
 // About 40 ms of work (journal/controller-scale.md).
@@ -40,6 +42,10 @@ void FailureDetector::advance(Time now, Duration receive_delay, bool is_etcd_res
   running_time_ += std::min(elapsed, kMaxCountedTick);
   if (elapsed >= kLongPause || !is_etcd_responsive) grace_ = GracePeriod(now);
   if (receive_delay >= kLongPause) backlog_grace_ = GracePeriod(now);
+}
+
+void FailureDetector::record_handshake_delay(Time now, Duration delay) {
+  if (delay >= kLongHandshakeDelay) backlog_grace_ = GracePeriod(now);
 }
 
 void FailureDetector::record_registration() {

@@ -30,6 +30,8 @@ class FailureDetector {
   // Call every kTickInterval. See Network::get_receive_delay(). Without etcd the nodes get no
   // replies and reconnect.
   void advance(Time now, Duration receive_delay, bool is_etcd_responsive);
+  // Call after advance(). See Network::get_handshake_delay().
+  void record_handshake_delay(Time now, Duration delay);
   // etcd has answered a request that was sent at the running time `sent_at`.
   void record_etcd_reply(Duration sent_at) { reached_etcd_at_ = sent_at; }
   // Prolongs a grace period, within a limit: a large zone takes a while to register.

@@ -88,7 +88,7 @@ void NodeListener::handle_frame(std::uint64_t client_id, const Frame& frame) {
     return handle_register(client_id, std::move(*message.mutable_registration()));
   }
   if (client.node_id == 0 || !handlers_) return;
-  on_contact_(client.node_id);
+  on_contact_(client.node_id, /*is_in_session=*/true);
   if (message.has_placement_message() && tunnel_handlers_) {
     return tunnel_handlers_->on_message(client.node_id, client.connection->get_peer(),
                                         message.placement_message());
@@ -118,7 +118,7 @@ void NodeListener::handle_register(std::uint64_t client_id, pb::Register registr
       (client.node_id != 0 && client.node_id != node_id)) {
     return reject_client(client_id, "invalid node description");
   }
-  on_contact_(node_id);
+  on_contact_(node_id, /*is_in_session=*/false);
   if (is_refusing_) return refuse_client(client_id);
   if (const Status status = handlers_ ? handlers_->admit_node(registration) : Status();
       !status.ok()) {

@@ -17,7 +17,8 @@ namespace bulkhead {
 class NodeListener {
  public:
   struct Handlers {
-    // An error refuses the registration, and leaves any other session of the node alone.
+    // An error refuses the registration, and leaves any other session of the node alone. If it has
+    // no message, the node only tries again.
     absl::AnyInvocable<Status(const pb::Register&)> admit_node;
     // The connection is valid until on_closed for the node.
     absl::AnyInvocable<void(Connection&, pb::Register)> on_register;
@@ -35,8 +36,10 @@ class NodeListener {
     absl::AnyInvocable<void(NodeId)> on_closed;
   };
 
+  using ContactCallback = absl::AnyInvocable<void(NodeId, bool is_in_session)>;
+
   // It starts by refusing sessions. `on_contact` runs for each message of a node, refused or not.
-  NodeListener(Runtime& runtime, absl::AnyInvocable<void(NodeId)> on_contact)
+  NodeListener(Runtime& runtime, ContactCallback on_contact)
       : runtime_(runtime), on_contact_(std::move(on_contact)) {}
 
   void set_tunnel_handlers(TunnelHandlers handlers) { tunnel_handlers_ = std::move(handlers); }
@@ -77,7 +80,7 @@ class NodeListener {
   void end_session(Client& client);
 
   Runtime& runtime_;
-  absl::AnyInvocable<void(NodeId)> on_contact_;
+  ContactCallback on_contact_;
   bool is_refusing_ = true;
   std::optional<Handlers> handlers_;
   std::optional<TunnelHandlers> tunnel_handlers_;

@@ -29,7 +29,7 @@ constexpr Duration kLargeZoneBatchInterval = 50ms;
 // leader.
 constexpr Duration kPromptLeaseInterval = 4ms;
 constexpr Duration kPromptLeaseIntervalPerNode = 20us;
-// Spreads the handshakes for ExitWatch. A large zone's leader cannot afford those connections.
+// Limits the handshakes for ExitWatch to 100 a second, in a zone of any size.
 constexpr std::size_t kExitWatchDelayMsPerNode = 10;
 constexpr Duration kRefusalThreshold = 1250ms;
 constexpr Duration kEtcdStallThreshold = 750ms;
@@ -121,7 +121,8 @@ Time NodeService::get_synchronized_at() const {
 
 Status NodeService::check_registration(const pb::Register& registration) {
   Status status = admit_node(zone_, choose_unidentified_disk_policy(zone_), registration);
-  if (status.ok() || !is_registered_elsewhere(zone_, registration)) return status;
+  if (status.ok()) return is_superseded(registration) ? absl::UnavailableError("") : Status();
+  if (!is_registered_elsewhere(zone_, registration)) return status;
   // The original registers again. Its new incarnation exposes the clone even while it is down.
   const NodeId id(registration.description().member().node_id());
   if (const Session& session = get_session(id);
@@ -129,6 +130,18 @@ Status NodeService::check_registration(const pb::Register& registration) {
     listener_.disconnect_node(id);
   }
   return status;
+}
+
+// A Register on a connection that its node has abandoned can be handled after a later one. A disk
+// that was rolled back has a lower mark too, but then its earlier session is silent.
+bool NodeService::is_superseded(const pb::Register& registration) const {
+  const auto found = sessions_by_id_.find(NodeId(registration.description().member().node_id()));
+  if (found == sessions_by_id_.end()) return false;
+  const Session& session = *found->second;
+  const bool is_live = session.phase == Phase::kRegistering ||
+                       ((session.phase == Phase::kRegistered || session.phase == Phase::kActive) &&
+                        detector_.get_running_time() - session.last_heartbeat_at < kLeaseTerm);
+  return is_live && is_lower_mark(registration.mark(), session.node.record.mark());
 }
 
 void NodeService::handle_register(Connection& connection, pb::Register registration) {
@@ -151,10 +164,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   pb::Registered registered;
   registered.set_is_rolled_back(is_lower_mark(registration.mark(), node.record.mark()) &&
                                 !is_bug_injected("skip_rollback_check"));
-  if (registered.is_rolled_back()) {
-    spdlog::warn("the disk of server {} is older than it was; its replicas are suspect",
-                 member.server_name());
-  }
+  session.is_rolled_back = registered.is_rolled_back();
   const bool has_moved = !has_same_addresses(node.get_member(), member);
   for (const NodeId replaced_id : zone_.nodes.update_description(registration.description())) {
     spdlog::warn("server {} has a new disk; node {:016x} is replaced", member.server_name(),
@@ -171,8 +181,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   session.phase = Phase::kRegistering;
   detector_.record_registration();
   registered.set_incarnation(session.incarnation);
-  if (!is_large_zone())
-    registered.set_exit_watch_delay_ms(kExitWatchDelayMsPerNode * sessions_.size());
+  registered.set_exit_watch_delay_ms(kExitWatchDelayMsPerNode * sessions_.size());
   const bool is_restart = registration.is_restart();
   CompletionCounter prerequisites([this, &session, &connection, registered = std::move(registered),
                                    registration = std::move(registration)]() mutable {
@@ -244,6 +253,11 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   session.last_heartbeat_at = detector_.get_running_time();
   node.raise_mark(heartbeat.mark());
   if (is_first) store_mark(node);
+  // Only a heartbeat shows that the Register was not from an abandoned connection.
+  if (std::exchange(session.is_rolled_back, false)) {
+    spdlog::warn("the disk of server {} is older than it was; its replicas are suspect",
+                 node.get_member().server_name());
+  }
   if (heartbeat.is_stopped()) {
     record_exit(session);
     session.phase = Phase::kStopped;
@@ -426,8 +440,10 @@ void NodeService::run_tick() {
   const Duration stall = now - unconfirmed_since_.value_or(now);
   const bool is_active = election_.is_active_leader() || is_bug_injected("skip_leadership_check");
   detector_.advance(now, receive_delay, is_active && stall < kEtcdStallThreshold);
+  detector_.record_handshake_delay(now, network_.get_handshake_delay());
   // The standby may lead by now. The nodes try it, and keep their connections to this process.
-  listener_.set_refusing(!is_active || stall >= kRefusalThreshold);
+  listener_.set_refusing(!is_active ||
+                         stall >= kRefusalThreshold + election_.get_takeover_extension());
 
   bool is_lease_urgent = false;
   // By index, because a change of liveness may add the session of a peer.

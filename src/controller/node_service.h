@@ -71,12 +71,14 @@ class NodeService {
     std::optional<LeaseRequest> lease_request;
     bool is_lease_expiring = false;
     bool has_direct_connection = false;  // See Heartbeat.client_address.
+    bool is_rolled_back = false;         // Until the first heartbeat, which logs it.
   };
 
   Session& get_session(NodeId id);
   [[nodiscard]] bool is_large_zone() const;
   void take_out_of_service(NodeId id, Callback on_stored = {});
   Status check_registration(const pb::Register& registration);
+  [[nodiscard]] bool is_superseded(const pb::Register& registration) const;
   void handle_register(Connection& connection, pb::Register registration);
   [[nodiscard]] bool is_ahead_of_etcd(const NodeState& node,
                                       const pb::Register& registration) const;

@@ -29,9 +29,26 @@ constexpr Duration kStandInDelay =
 // A node that finds the leader at its next attempt asks a standby only once.
 constexpr Duration kMinSearchDuration = std::chrono::seconds(2);
 
+// A leader's lag is how late its timers fire, or how long its nodes' messages wait. One that lags
+// now may lag several times as much next, and a takeover would add every node's registration.
+constexpr Duration kMinLag = std::chrono::milliseconds(200);
+constexpr int kExtensionPerLag = 4;
+constexpr Duration kExtensionTerm = std::chrono::seconds(10);
+
 Etcd::Entry find_entry(const Etcd::RangeReply& reply, const std::string& key) {
   const auto entry = std::ranges::find(reply.entries, key, &Etcd::Entry::key);
   return entry != reply.entries.end() ? *entry : Etcd::Entry();
+}
+
+// Empty unless the leader's last transaction wrote `key`.
+std::optional<std::uint32_t> find_published_number(const Etcd::RangeReply& reply,
+                                                   const std::string& key,
+                                                   const Etcd::Entry& leader) {
+  const Etcd::Entry entry = find_entry(reply, key);
+  std::uint32_t number = 0;
+  if (entry.mod_revision != leader.mod_revision || !absl::SimpleAtoi(entry.value, &number))
+    return std::nullopt;
+  return number;
 }
 
 // The same code also means that a member lags in applying its log.
@@ -59,6 +76,7 @@ LeaderElection::LeaderElection(Runtime& runtime, Etcd& etcd, std::string key_pre
       key_prefix_(std::move(key_prefix)),
       leader_key_(key_prefix_ + "leader"),
       contact_count_key_(leader_key_ + "/contacts"),
+      extension_key_(leader_key_ + "/extension"),
       name_(handlers.may_stand_in ? std::string(kStandInPrefix) + name : std::move(name)),
       handlers_(std::move(handlers)),
       term_id_(draw_term_id(runtime, name_)),
@@ -68,7 +86,8 @@ LeaderElection::LeaderElection(Runtime& runtime, Etcd& etcd, std::string key_pre
 }
 
 bool LeaderElection::is_active_leader() const {
-  return is_leader() && runtime_.get_time() - confirmed_at_ < kActivityTimeout;
+  return is_leader() &&
+         runtime_.get_time() - confirmed_at_ < kActivityTimeout + committed_extension_;
 }
 
 bool LeaderElection::has_etcd_contact() const {
@@ -90,8 +109,8 @@ void LeaderElection::schedule_poll() {
 }
 
 void LeaderElection::poll_leader() {
-  etcd_.read_range({.start_key = leader_key_, .end_key = contact_count_key_ + '\0'},
-                   kRequestTimeout, scope_.wrap([this](const Result<Etcd::RangeReply>& reply) {
+  etcd_.read_range({.start_key = leader_key_, .end_key = extension_key_ + '\0'}, kRequestTimeout,
+                   scope_.wrap([this](const Result<Etcd::RangeReply>& reply) {
                      if (reply.ok()) return handle_poll(*reply);
                      // The leader could not renew either.
                      unchanged_duration_ = Duration::zero();
@@ -115,45 +134,66 @@ void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
     unchanged_duration_ = Duration::zero();
     is_etcd_full_ = false;
   }
-  if (should_campaign(leader) ||
-      is_leader_unreachable(leader, find_entry(reply, contact_count_key_)))
+  const Duration extension = std::min<Duration>(
+      std::chrono::milliseconds(find_published_number(reply, extension_key_, leader).value_or(0)),
+      kMaxTakeoverExtension);
+  const auto leader_count = find_published_number(reply, contact_count_key_, leader);
+  has_replaced_unreachable_ = is_leader_unreachable(leader, leader_count);
+  if (has_replaced_unreachable_ || should_campaign(leader, extension, leader_count.value_or(0)))
     return campaign(leader);
   schedule_poll();
 }
 
-bool LeaderElection::should_campaign(const Etcd::Entry& leader) {
+bool LeaderElection::should_campaign(const Etcd::Entry& leader, Duration extension,
+                                     std::size_t leader_count) {
   const bool is_stand_in_leading = leader.value.starts_with(kStandInPrefix);
   if (handlers_.may_stand_in) {
-    return (is_stand_in_leading || unchanged_duration_ >= kStandInDelay) &&
+    return (is_stand_in_leading || unchanged_duration_ >= kStandInDelay + extension) &&
            handlers_.may_stand_in();
   }
-  const bool is_vacant = leader.mod_revision == 0 || leader.value == ended_term_id_ ||
-                         is_stand_in_leading || unchanged_duration_ >= kTakeoverDelay ||
-                         get_supported_level(leader.value) < feature_level_;
+  const bool is_vacant =
+      leader.mod_revision == 0 || leader.value == ended_term_id_ ||
+      (is_stand_in_leading &&
+       (leader_count == 0 || contacts_.count_nodes(polled_at_, kMinSearchDuration) > 0)) ||
+      unchanged_duration_ >= kTakeoverDelay + extension ||
+      get_supported_level(leader.value) < feature_level_;
   return is_vacant && feature_level_ <= kNewestFeatureLevel;
 }
 
 // The nodes that the old leader keeps are then the minority, so the leadership does not return. In
 // a zone whose nodes are all down, none asks the standby.
 bool LeaderElection::is_leader_unreachable(const Etcd::Entry& leader,
-                                           const Etcd::Entry& contact_count) {
+                                           std::optional<std::uint32_t> leader_count) {
   const std::size_t searching_count = contacts_.count_nodes(polled_at_, kMinSearchDuration);
-  std::uint32_t leader_count = 0;
-  // A count of another revision is not from the leader's last renewal.
-  if (contact_count.mod_revision != leader.mod_revision ||
-      !absl::SimpleAtoi(contact_count.value, &leader_count) ||
-      searching_count <= std::size_t{2} * leader_count || feature_level_ > kNewestFeatureLevel) {
+  // A stand-in does less than the leader, and keeps its contacts under a load that costs the leader
+  // most of them.
+  if (!leader_count || searching_count <= std::size_t{2} * *leader_count ||
+      (handlers_.may_stand_in && *leader_count > 0) || feature_level_ > kNewestFeatureLevel) {
+    unreachable_since_.reset();
+    return false;
+  }
+  if (!unreachable_since_) unreachable_since_ = polled_at_;
+  // The nodes always reach a stand-in, so its count and the leader's differ for a moment whenever
+  // many nodes start or fail.
+  if (handlers_.may_stand_in &&
+      (polled_at_ - *unreachable_since_ < kMinSearchDuration || !handlers_.may_stand_in())) {
     return false;
   }
   spdlog::warn("replacing the leader {}: {} nodes reach it, and {} keep asking {}", leader.value,
-               leader_count, searching_count, name_);
+               *leader_count, searching_count, name_);
   return true;
+}
+
+Etcd::Operation LeaderElection::make_count_operation() {
+  return {contact_count_key_, std::to_string(contacts_.count_nodes(runtime_.get_time()))};
 }
 
 void LeaderElection::campaign(const Etcd::Entry& leader) {
   Etcd::Transaction transaction{
       .conditions = {{leader_key_, leader.mod_revision}},
       .operations = {{leader_key_, term_id_}, {get_fence_key(term_id_), ""}}};
+  if (handlers_.may_stand_in && has_replaced_unreachable_)
+    transaction.operations.push_back(make_count_operation());
   if (leader.mod_revision != 0) {
     transaction.operations.push_back({.key = get_fence_key(leader.value), .is_delete = true});
   }
@@ -170,28 +210,53 @@ void LeaderElection::start_term(std::int64_t revision) {
   fence_ = Etcd::Condition{get_fence_key(term_id_), revision};
   confirmed_at_ = runtime_.get_time();
   counting_since_ = confirmed_at_;
-  timer_.start(kRenewalInterval, [this] { renew_term(); });
+  committed_extension_ = Duration::zero();
+  unreachable_since_.reset();
+  schedule_renewal();
   handlers_.on_elected();
+}
+
+void LeaderElection::schedule_renewal() {
+  renewal_due_at_ = runtime_.get_time() + kRenewalInterval;
+  timer_.start(kRenewalInterval, [this] { renew_term(); });
 }
 
 // Renewals do not wait for each other. One is then always ahead of a standby's campaign in a slow
 // etcd's log, and makes that campaign's condition fail.
 void LeaderElection::renew_term() {
-  timer_.start(kRenewalInterval, [this] { renew_term(); });
-  Etcd::Transaction renewal{.conditions = {*fence_}, .operations = {{leader_key_, term_id_}}};
   const Time now = runtime_.get_time();
+  const Network* network = handlers_.network;
+  const Duration backlog =
+      network != nullptr ? std::max(network->get_receive_delay(), network->get_handshake_delay())
+                         : Duration::zero();
+  update_extension(now, std::max(backlog, now - renewal_due_at_));
+  schedule_renewal();
+  Etcd::Transaction renewal{.conditions = {*fence_}, .operations = {{leader_key_, term_id_}}};
   // A backlog hides contacts, and the standby would have the same load.
-  if (handlers_.get_receive_delay && handlers_.get_receive_delay() >= kRenewalInterval)
-    counting_since_ = now;
-  if (now - counting_since_ >= NodeContacts::kContactTimeout)
-    renewal.operations.push_back({contact_count_key_, std::to_string(contacts_.count_nodes(now))});
-  etcd_.commit(std::move(renewal), kLeaderRequestTimeout,
-               scope_.wrap([this](const Result<Etcd::TransactionReply>& reply) {
-                 is_etcd_full_ = is_out_of_space(reply.status());
-                 if (!reply.ok()) return;
-                 if (!reply->succeeded) return step_down();
-                 confirmed_at_ = runtime_.get_time();
-               }));
+  if (backlog >= kRenewalInterval) counting_since_ = now;
+  if (handlers_.may_stand_in ? has_replaced_unreachable_
+                             : now - counting_since_ >= NodeContacts::kContactTimeout) {
+    renewal.operations.push_back(make_count_operation());
+  }
+  if (extension_ > Duration::zero())
+    renewal.operations.push_back({extension_key_, std::to_string(to_milliseconds(extension_))});
+  etcd_.commit(
+      std::move(renewal), kLeaderRequestTimeout,
+      scope_.wrap([this, extension = extension_](const Result<Etcd::TransactionReply>& reply) {
+        is_etcd_full_ = is_out_of_space(reply.status());
+        if (!reply.ok()) return;
+        if (!reply->succeeded) return step_down();
+        confirmed_at_ = runtime_.get_time();
+        committed_extension_ = extension;
+      }));
+}
+
+void LeaderElection::update_extension(Time now, Duration lag) {
+  const Duration extension =
+      lag >= kMinLag ? std::min(kExtensionPerLag * lag, kMaxTakeoverExtension) : Duration::zero();
+  if (extension < extension_ && now < extension_expires_at_) return;
+  extension_ = extension;
+  extension_expires_at_ = now + kExtensionTerm;
 }
 
 void LeaderElection::confirm_leadership(Confirmation callback) {

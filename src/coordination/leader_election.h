@@ -7,6 +7,7 @@
 #include "common/callback_scope.h"
 #include "coordination/node_contacts.h"
 #include "io/etcd.h"
+#include "io/network.h"
 #include "io/runtime.h"
 #include "protocol/feature_level.h"
 
@@ -21,21 +22,25 @@ namespace bulkhead {
 //
 // Each renewal also publishes how many nodes reach the leader. A standby replaces a leader that
 // renews if more than twice as many nodes keep asking the standby instead.
+//
+// A leader that runs late publishes an extension of kTakeoverDelay too, in proportion to its lag.
 class LeaderElection {
  public:
   static constexpr Duration kRenewalInterval = std::chrono::milliseconds(500);
   static constexpr Duration kPollInterval = std::chrono::milliseconds(200);
   static constexpr Duration kTakeoverDelay = std::chrono::milliseconds(1600);
+  static constexpr Duration kMaxTakeoverExtension = 4 * kTakeoverDelay;
 
   // They alternate, run from the event loop, and must not destroy the election.
   struct Handlers {
     Callback on_elected;
     Callback on_deposed;
     // Set for a stand-in, which campaigns only while this holds and after the other candidates have
-    // had their turn. Any candidate replaces a stand-in at once.
+    // had their turn. Any candidate replaces a stand-in at once, unless that has replaced a leader
+    // that no node reached: a node must then reach the candidate.
     absl::AnyInvocable<bool()> may_stand_in;
-    // See Network::get_receive_delay(). May be empty.
-    absl::AnyInvocable<Duration()> get_receive_delay;
+    // The network on which the nodes' messages may have a backlog. May be null.
+    const Network* network = nullptr;
   };
   using Confirmation = absl::AnyInvocable<void(bool is_confirmed)>;
 
@@ -50,6 +55,8 @@ class LeaderElection {
   [[nodiscard]] bool has_etcd_contact() const;
   // Whether etcd refused this process's last renewal or campaign for lack of space.
   [[nodiscard]] bool is_etcd_full() const { return is_etcd_full_; }
+  // How much longer than kTakeoverDelay a standby waits, as of the last committed renewal.
+  [[nodiscard]] Duration get_takeover_extension() const { return committed_extension_; }
   // Holds exactly as long as this term lasts. Add it to every transaction. Leader only.
   [[nodiscard]] const Etcd::Condition& get_fence() const;
 
@@ -74,13 +81,17 @@ class LeaderElection {
  private:
   void poll_leader();
   void handle_poll(const Etcd::RangeReply& reply);
-  [[nodiscard]] bool should_campaign(const Etcd::Entry& leader);
+  [[nodiscard]] bool should_campaign(const Etcd::Entry& leader, Duration extension,
+                                     std::size_t leader_count);
   [[nodiscard]] bool is_leader_unreachable(const Etcd::Entry& leader,
-                                           const Etcd::Entry& contact_count);
+                                           std::optional<std::uint32_t> leader_count);
   void campaign(const Etcd::Entry& leader);
   void start_term(std::int64_t revision);
   void end_term();
+  void schedule_renewal();
   void renew_term();
+  void update_extension(Time now, Duration lag);
+  [[nodiscard]] Etcd::Operation make_count_operation();
   void start_confirmation();
   void send_confirmation();
   void handle_confirmation(const Result<Etcd::TransactionReply>& reply);
@@ -93,6 +104,7 @@ class LeaderElection {
   const std::string key_prefix_;
   const std::string leader_key_;
   const std::string contact_count_key_;
+  const std::string extension_key_;
   const std::string name_;
   Handlers handlers_;
   FeatureLevel feature_level_ = FeatureLevel::kLevel1;
@@ -106,10 +118,16 @@ class LeaderElection {
   Duration unchanged_duration_{};
   Time polled_at_;
   NodeContacts contacts_;
+  std::optional<Time> unreachable_since_;  // Since when the polls have found the leader so.
+  bool has_replaced_unreachable_ = false;  // In the last campaign.
 
   std::optional<Etcd::Condition> fence_;
   Time counting_since_;  // Since when the nodes could have reached this leader.
   Time confirmed_at_;
+  Time renewal_due_at_;
+  Duration extension_{};
+  Time extension_expires_at_;
+  Duration committed_extension_{};
   std::vector<Confirmation> waiting_confirmations_;
   std::vector<Confirmation> running_confirmations_;
   bool is_confirming_ = false;

@@ -199,7 +199,10 @@ void ConnectionThread::run_on_owner(Callback callback, std::size_t size) {
 void ConnectionThread::schedule_watermark() {
   const Time deadline = loop_->get_time() + kWatermarkInterval;
   watermark_timer_.start(kWatermarkInterval, [this, deadline] {
-    run_on_owner([this, deadline] { delivered_until_ = deadline; });
+    run_on_owner([this, deadline, handshake_delay = loop_->get_background_delay()] {
+      delivered_until_ = deadline;
+      handshake_delay_ = handshake_delay;
+    });
     schedule_watermark();
   });
 }

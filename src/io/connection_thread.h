@@ -26,6 +26,8 @@ class ConnectionThread : public std::enable_shared_from_this<ConnectionThread> {
   void stop_listening();
   // The owner loop has handled all frames that reached the thread's sockets before this time.
   [[nodiscard]] Time get_delivered_until() const { return delivered_until_; }
+  // See Network::get_handshake_delay(). It is as of get_delivered_until().
+  [[nodiscard]] Duration get_handshake_delay() const { return handshake_delay_; }
 
  private:
   class Proxy;
@@ -54,6 +56,7 @@ class ConnectionThread : public std::enable_shared_from_this<ConnectionThread> {
   std::deque<Callback> posted_events_;
   Timer handling_timer_;
   Time delivered_until_;
+  Duration handshake_delay_{};
 
   const std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Listener> listener_;

@@ -9,6 +9,8 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kListenRetryInterval = std::chrono::milliseconds(250);
+// Twice the default, because each node has two connections to the leading controller.
+constexpr std::size_t kMaxZoneConnectionCount = 32768;
 
 using WeakThreadList = std::vector<std::weak_ptr<const ConnectionThread>>;
 
@@ -105,7 +107,8 @@ class ThreadedNetwork final : public Network {
                                            AcceptCallback on_accept) override {
     auto listener = std::make_unique<ThreadedListener>(loop_, encryption_, options_, threads_,
                                                        std::move(on_accept));
-    BULKHEAD_RETURN_IF_ERROR(listener->listen({.address = address, .tls = tls_}));
+    BULKHEAD_RETURN_IF_ERROR(listener->listen(
+        {.address = address, .tls = tls_, .max_stream_count = kMaxZoneConnectionCount}));
     return listener;
   }
 
@@ -126,6 +129,14 @@ class ThreadedNetwork final : public Network {
     for (const auto& weak : threads_) {
       const auto thread = weak.lock();
       if (thread) delay = std::max(delay, loop_.get_time() - thread->get_delivered_until());
+    }
+    return delay;
+  }
+
+  [[nodiscard]] Duration get_handshake_delay() const override {
+    Duration delay = loop_.get_background_delay();
+    for (const auto& weak : threads_) {
+      if (const auto thread = weak.lock()) delay = std::max(delay, thread->get_handshake_delay());
     }
     return delay;
   }

@@ -33,6 +33,8 @@ class FallbackIssuer {
 
   // `message` is a serialized NodeToPlacement.
   void handle_message(NodeId node_id, const Identity& peer, std::string_view message);
+  // Call for each message in a node's session with the controller.
+  void record_node_contact(NodeId node_id) { election_.record_node_contact(node_id); }
   // Call when the node's session with the controller ends.
   void close_tunnel(NodeId node_id);
   [[nodiscard]] bool is_leader() const { return leader_ != nullptr; }

@@ -27,10 +27,9 @@ Status PlacementService::start() {
       }));
   listener_ = std::move(listener);
   election_.emplace(runtime_, etcd_, kPlacementElectionPrefix, options_.name,
-                    LeaderElection::Handlers{
-                        .on_elected = [this] { start_term(); },
-                        .on_deposed = [this] { end_term(); },
-                        .get_receive_delay = [this] { return network_.get_receive_delay(); }});
+                    LeaderElection::Handlers{.on_elected = [this] { start_term(); },
+                                             .on_deposed = [this] { end_term(); },
+                                             .network = &network_});
   feature_level_monitor_.emplace(runtime_, etcd_, kPlacementSupportPrefix + options_.name,
                                  [this](FeatureLevel level) {
                                    election_->set_feature_level(level);
@@ -89,10 +88,12 @@ void PlacementService::handle_spare_frame(std::uint64_t id, const Frame& frame) 
     spare_connections_.erase(id);
     return;
   }
+  const bool is_probe = request.has_probing_node_id();
   // Otherwise it follows a first report that was refused.
-  if (!request.report().has_description()) return;
-  election_->record_node_contact(NodeId(request.report().description().member().node_id()));
-  if (is_serving()) {
+  if (!is_probe && !request.report().has_description()) return;
+  election_->record_node_contact(NodeId(
+      is_probe ? request.probing_node_id() : request.report().description().member().node_id()));
+  if (!is_probe && is_serving()) {
     return leader_->add_node_connection(std::move(spare_connections_.extract(id).mapped()), frame);
   }
   pb::PlacementToNode reply;

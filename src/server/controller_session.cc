@@ -26,7 +26,7 @@ ControllerSession::ControllerSession(Runtime& runtime, Network& network, LeaderO
       zone_(leader.zone),
       description_(std::move(description)),
       handlers_(std::move(handlers)),
-      exit_connection_(runtime, network),
+      exit_connection_(runtime, network, [this] { return lease_.is_valid(runtime_.get_time()); }),
       heartbeats_(runtime, store.get_node_id(), kHeartbeatInterval, kSustainedHeartbeatRate,
                   [this](std::uint64_t number) { send_heartbeat(number); }),
       link_(runtime, network, std::move(leader),

@@ -28,6 +28,7 @@ void ExitConnection::schedule_connect(Duration min_delay) {
 }
 
 void ExitConnection::connect() {
+  if (!has_lease_()) return schedule_connect(kExitConnectionRetryDelay);
   const auto send_address = [this](const Frame&) {
     message_.mutable_exit_watch()->set_client_address(connection_->get_client_address());
     // Another empty address would only ask for another reply.

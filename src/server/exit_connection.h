@@ -13,7 +13,10 @@ namespace bulkhead {
 // a FIN. The session's own connection is reset instead if it has unread bytes. See pb::ExitWatch.
 class ExitConnection {
  public:
-  ExitConnection(Runtime& runtime, Network& network) : runtime_(runtime), network_(network) {}
+  // It connects only while `has_lease` holds, because a leader with a backlog renews leases too
+  // late.
+  ExitConnection(Runtime& runtime, Network& network, absl::AnyInvocable<bool()> has_lease)
+      : runtime_(runtime), network_(network), has_lease_(std::move(has_lease)) {}
 
   // Binds it to `incarnation`. Each attempt to connect waits for a random part of `max_delay`.
   void bind_session(ConnectOptions leader, NodeId node_id, std::uint64_t incarnation,
@@ -27,6 +30,7 @@ class ExitConnection {
 
   Runtime& runtime_;
   Network& network_;
+  absl::AnyInvocable<bool()> has_lease_;
   ConnectOptions leader_;
   Duration max_delay_{};
   bool has_session_ = false;

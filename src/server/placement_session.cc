@@ -29,12 +29,19 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
       reports_(runtime, store.get_node_id(), kReportInterval, kSustainedReportRate,
                [this](std::uint64_t number) { send_report(number); }),
       link_(runtime, network, std::move(leader),
-            {.on_connecting = [this] { begin_session(); },
+            {.on_connecting = [this] { is_with_controller_ ? send_probe() : begin_session(); },
              .on_frame = [this](const Frame& frame) { handle_frame(frame); },
-             .on_disconnected = [this](const Status&) { reports_.stop(); }}) {}
+             .on_disconnected =
+                 [this](const Status&) {
+                   if (!is_with_controller_) reports_.stop();
+                 }}) {}
 
 void PlacementSession::start() {
-  if (is_with_controller_) stop();
+  // The session begins at the link's next attempt, on a connection that the probes may have opened.
+  if (std::exchange(is_with_controller_, false)) {
+    reports_.stop();
+    link_.reset_backoff();
+  }
   link_.start();
 }
 
@@ -42,6 +49,14 @@ void PlacementSession::stop() {
   is_with_controller_ = false;
   link_.stop();
   reports_.stop();
+}
+
+// A placement service that the controller has replaced as unreachable waits for these.
+void PlacementSession::send_probe() {
+  pb::NodeToPlacement message;
+  message.set_probing_node_id(store_.get_node_id());
+  link_.send(message);
+  link_.expect_frame();
 }
 
 void PlacementSession::begin_session() {
@@ -60,6 +75,7 @@ void PlacementSession::handle_controller_message(const std::string& serialized) 
     stop();
     is_with_controller_ = true;
     begin_session();
+    link_.start();
   } else if (is_with_controller_) {
     message.has_grants() ? apply_grants(message.grants()) : start();
   }

@@ -51,6 +51,7 @@ class PlacementSession {
   // What an inventory says of a replica besides its writes. The epoch determines the members.
   using InventoryKey = std::tuple<PairId, Epoch, std::uint64_t /*size*/>;
 
+  void send_probe();
   void begin_session();
   void update_member_size(PairId id, const Replica* replica);
   void report_degraded_list();

@@ -23,6 +23,7 @@ SyntheticServer::SyntheticServer(EventLoop& loop, Network& network, const Leader
                                  FleetCounters& counters)
     : loop_(loop),
       counters_(counters),
+      exit_connection_(loop, network, [this] { return lease_expires_at_ > loop_.get_time(); }),
       controller_(loop, network, controller,
                   {.on_connecting = [this] { send_registration(); },
                    .on_frame = [this](const Frame& frame) { handle_controller_frame(frame); },
@@ -100,6 +101,7 @@ void SyntheticServer::handle_controller_frame(const Frame& frame) {
     has_reported_idle_pairs_ = false;
     activity_due_at_ = loop_.get_time() + draw_jitter(loop_, activity_interval_);
     controller_.keep_spare_connections();
+    exit_watch_delay_ = to_duration(message.registered().exit_watch_delay_ms());
     heartbeat_.mutable_mark()->set_incarnation(message.registered().incarnation());
   }
   for (const pb::VolumeConfig& config : message.registered().configs()) apply_config(config);
@@ -120,6 +122,12 @@ void SyntheticServer::handle_controller_frame(const Frame& frame) {
 }
 
 void SyntheticServer::handle_lease(const pb::Lease& lease) {
+  if (exit_watch_delay_ != Duration::zero()) {
+    exit_connection_.bind_session(
+        {.address = controller_.get_address(), .role = Role::kController, .zone = "a"},
+        NodeId(description_.member().node_id()), heartbeat_.mark().incarnation(),
+        std::exchange(exit_watch_delay_, {}));
+  }
   activity_interval_ = to_duration(lease.activity_interval_ms());
   if (!lease_expires_at_) {
     ++counters_.leased_count;
@@ -153,6 +161,7 @@ void SyntheticServer::end_controller_session() {
   is_degraded_list_outdated_ = true;
   for (const VolumeId id : std::exchange(degraded_ids_, {})) replicas_.at(id).degraded_at.reset();
   heartbeat_.clear_conditions();
+  exit_connection_.stop_connecting();
   heartbeat_timer_.stop();
   flush_timer_.stop();
   heartbeat_flushed_at_.reset();

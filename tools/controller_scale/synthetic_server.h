@@ -12,6 +12,7 @@
 #include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
 #include "protocol/timing.h"
+#include "server/exit_connection.h"
 
 namespace bulkhead {
 
@@ -92,6 +93,8 @@ class SyntheticServer {
   Duration activity_interval_ = kActivityInterval;
   Time activity_due_at_;
   bool has_reported_idle_pairs_ = false;
+  Duration exit_watch_delay_{};
+  ExitConnection exit_connection_;
   LeaderLink controller_;
   Timer heartbeat_timer_;
   std::optional<Time> heartbeat_flushed_at_;

@@ -1,7 +1,5 @@
 // What the end of a node's second connection proves. See pb::ExitWatch.
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {
@@ -79,16 +77,17 @@ TEST_F(ExitWatchTest, ProvesNothingAboutALaterIncarnation) {
   EXPECT_FALSE(is_exit_announced());
 }
 
-// A known issue: the leader of a large zone misses an exit that resets the session.
-TEST_F(ExitWatchTest, LargeZoneIsExpectedToInviteNoNode) {
+TEST_F(ExitWatchTest, LargeZoneInvitesItsNodesAtABoundedRate) {
   for (std::uint64_t id = nodes_.size() + 1; id <= 2000; ++id)
     nodes_.emplace_back(world_, NodeId(id), fmt::format("server-{}", id));
   world_.run_for(3s);
   const std::uint64_t incarnation = primary_.mark.incarnation();
   primary_.reconnect();
   wait_until([&] { return primary_.mark.incarnation() > incarnation; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(primary_.last_registered.exit_watch_delay_ms(), 0),
-                          "exit_watch_delay_ms");
+  EXPECT_EQ(primary_.last_registered.exit_watch_delay_ms(), 20'000);
+  open_watch();
+  crash_with_unread_bytes();
+  EXPECT_TRUE(is_exit_announced());
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "controller/etcd_keys.h"
 #include "tests/unit/controller/test_zone.h"
@@ -135,12 +137,92 @@ TEST_F(LeadershipTest, OverloadedLeaderFailsOverAServerThatHasExited) {
   EXPECT_LT(wait_until([&] { return nodes_[1].is_primary(id_); }), 2s);
 }
 
-// A known issue: unfinished handshakes are no part of the backlog that the failure detector sees.
 TEST_F(LeadershipTest, ServerWhoseHandshakeIsStarvedIsNotDown) {
+  const std::string term_id = read_term_id();
   leader_.network.are_handshakes_starved = true;
   nodes_[0].reconnect();
+  world_.run_for(30s);
+  EXPECT_FALSE(nodes_[1].is_primary(id_));
+  leader_.network.are_handshakes_starved = false;
+  EXPECT_FALSE(is_primary_suspected_within(5s));
+  EXPECT_EQ(read_term_id(), term_id);
+}
+
+TEST_F(LeadershipTest, LeaderWithStarvedHandshakesFailsOverASilentServer) {
+  leader_.network.are_handshakes_starved = true;
+  world_.run_for(1s);
+  nodes_[0].process.pause();
+  EXPECT_LT(wait_until([&] { return nodes_[1].is_primary(id_); }), 1100ms);
+}
+
+TEST_F(LeadershipTest, LeaderThatIsShortOfProcessorTimeKeepsItsTermAndItsServers) {
+  const std::string term_id = read_term_id();
+  for (const Duration pause : {1000ms, 1500ms, 2500ms, 1000ms, 3000ms, 3000ms}) {
+    leader_.process.pause();
+    world_.run_for(pause);
+    leader_.process.resume();
+    world_.run_for(100ms);
+  }
+  world_.run_for(5s);
+  EXPECT_EQ(read_term_id(), term_id);
+  EXPECT_EQ(get_volume("v").config().epoch(), 1);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
+}
+
+class DelayedRegisterTest : public LeadershipTest {
+ protected:
+  DelayedRegisterTest() {
+    spdlog::default_logger()->sinks().push_back(log_);
+    spdlog::set_level(spdlog::level::warn);
+  }
+  ~DelayedRegisterTest() override { spdlog::default_logger()->sinks().pop_back(); }
+
+  // As from a connection that node 1 had abandoned before its current incarnation.
+  void send_delayed_register() {
+    pb::NodeToController message;
+    *message.mutable_registration()->mutable_description() = nodes_[0].description;
+    message.mutable_registration()->mutable_mark()->set_incarnation(nodes_[0].mark.incarnation() -
+                                                                    1);
+    const auto connection = sender_.connect({.address = leader_.process.get_identity().name + ":1",
+                                             .role = Role::kController,
+                                             .zone = "a"});
+    connection->set_handlers({.on_frame = [](const Frame&) {}, .on_closed = [](const Status&) {}});
+    connection->send(message);
+    world_.run_for(20ms);
+  }
+
+  bool is_rollback_logged() {
+    return testing::Value(log_->last_formatted(),
+                          testing::Contains(testing::HasSubstr("is older")));
+  }
+
+  sim::Process sender_{world_, {Role::kServer, "a", "abandoned"}};
+  std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> log_ =
+      std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(100);
+};
+
+TEST_F(DelayedRegisterTest, LeavesTheLiveSessionAlone) {
+  const std::uint64_t incarnation = nodes_[0].mark.incarnation();
+  send_delayed_register();
+  EXPECT_FALSE(is_primary_suspected_within(3s));
+  EXPECT_EQ(nodes_[0].mark.incarnation(), incarnation);
+  EXPECT_FALSE(is_rollback_logged());
+}
+
+TEST_F(DelayedRegisterTest, IsNoRollbackOfAServerWithoutASession) {
+  nodes_[0].process.crash();
   world_.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(nodes_[1].is_primary(id_)), "is_primary");
+  send_delayed_register();
+  world_.run_for(3s);
+  EXPECT_FALSE(is_rollback_logged());
+}
+
+TEST_F(DelayedRegisterTest, OldDiskRegistersOnceItsEarlierSessionIsSilent) {
+  nodes_[0].process.pause();
+  FakeNode& restarted = nodes_.emplace_back(world_, NodeId(1), "server-1");
+  EXPECT_LT(wait_until([&] { return restarted.has_lease(); }), 2s);
+  EXPECT_TRUE(restarted.last_registered.is_rolled_back());
+  EXPECT_TRUE(is_rollback_logged());
 }
 
 }  // namespace

@@ -79,6 +79,9 @@ class StallingNetwork final : public Network {
   }
   [[nodiscard]] bool is_retransmission_prompt() const override { return true; }
   [[nodiscard]] Duration get_receive_delay() const override;
+  [[nodiscard]] Duration get_handshake_delay() const override {
+    return are_handshakes_starved ? std::chrono::milliseconds(500) : Duration::zero();
+  }
 
   std::optional<Time> stalled_at;
   Duration backlog{};  // Delays the events of the servers' connections, which stay in order.

@@ -183,5 +183,30 @@ TEST_F(LeaderElectionTest, CampaignWhoseReplyIsLostStillWins) {
   EXPECT_TRUE(holds_fence(standby_->election.get_fence()));
 }
 
+class LaggingLeaderTest : public LeaderElectionTest {
+ protected:
+  LaggingLeaderTest() {
+    for (const Duration pause : {1000ms, 2500ms, 5000ms}) {
+      leader_.process.pause();
+      world_.run_for(pause);
+      leader_.process.resume();
+      world_.run_for(100ms);
+    }
+  }
+};
+
+TEST_F(LaggingLeaderTest, KeepsItsTerm) { EXPECT_EQ(standby_->term_count, 0); }
+
+TEST_F(LaggingLeaderTest, IsReplacedOnceItIsStuck) {
+  leader_.process.pause();
+  EXPECT_LT(measure_takeover(), 8500ms);
+}
+
+TEST_F(LaggingLeaderTest, IsReplacedPromptlyAfterItHasRecovered) {
+  world_.run_for(11s);
+  leader_.process.crash();
+  EXPECT_LT(measure_takeover(), 2s);
+}
+
 }  // namespace
 }  // namespace bulkhead

@@ -147,6 +147,24 @@ TEST_F(ThreadedNetworkTest, ReceiveDelayCoversEveryUndeliveredFrame) {
   EXPECT_THAT(server.texts, testing::ElementsAre("heartbeat"));
 }
 
+TEST_F(ThreadedNetworkTest, HandshakeDelayIsTheAgeOfTheOldestQueuedStep) {
+  constexpr Duration kPause = std::chrono::milliseconds(30);
+  loop_->schedule_background([] {});
+  std::this_thread::sleep_for(kPause);
+  loop_->schedule_background([] {});
+  EXPECT_GE(network_->get_handshake_delay(), kPause);
+  EXPECT_TRUE(run_until([&] { return network_->get_handshake_delay() == Duration::zero(); }));
+}
+
+TEST_F(ThreadedNetworkTest, SilentPeerAddsNoHandshakeDelay) {
+  const auto stream = connect_stream(*loop_, {.address = address_});
+  bool is_connected = false;
+  stream->set_handlers({.on_connected = [&] { is_connected = true; }});
+  ASSERT_TRUE(run_until([&] { return is_connected; }));
+  run_for(std::chrono::milliseconds(100));
+  EXPECT_EQ(network_->get_handshake_delay(), Duration::zero());
+}
+
 TEST_F(ThreadedNetworkTest, TimersFireBetweenSlowFrames) {
   constexpr int kFrameCount = 20;
   add_connection();

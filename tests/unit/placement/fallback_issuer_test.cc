@@ -1,5 +1,6 @@
 #include "placement/fallback_issuer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "placement/placement_service.h"
@@ -94,7 +95,30 @@ class FallbackIssuerTest : public testing::Test {
     world_.run_for(500ms);
   }
 
+  // The nodes have sessions with the controller, and probe `addresses`.
+  void run_nodes_for(Duration duration, std::initializer_list<const char*> addresses) {
+    std::vector<std::unique_ptr<Connection>> connections;
+    for (const char* address : addresses) {
+      connections.push_back(
+          server_.connect({.address = address, .role = Role::kPlacement, .zone = "a"}));
+      connections.back()->set_handlers(
+          {.on_frame = [](const Frame&) {}, .on_closed = [](const Status&) {}});
+    }
+    for (Duration elapsed{}; elapsed < duration; elapsed += kHeartbeatInterval) {
+      for (const auto& [id, node] : nodes_) {
+        issuer_.record_node_contact(id);
+        pb::NodeToPlacement probe;
+        probe.set_probing_node_id(id);
+        for (const auto& connection : connections) connection->send(probe);
+      }
+      world_.run_for(kHeartbeatInterval);
+      has_issuer_led_ |= issuer_.is_leader();
+    }
+  }
+
   sim::World world_;
+  sim::Process server_{world_, {Role::kServer, "a", "server"}};
+  bool has_issuer_led_ = false;
   sim::EtcdCluster cluster_{world_};
   std::map<NodeId, TestNode> nodes_;
   std::array<std::optional<PlacementInstance>, 2> placements_;
@@ -159,6 +183,41 @@ TEST_F(FallbackIssuerTest, ControllerThatStopsServingReleasesTheNodes) {
   world_.run_for(2 * kReportInterval);
   EXPECT_FALSE(issuer_.is_leader());
   EXPECT_FALSE(nodes_[NodeId(1)].is_invited);
+}
+
+TEST_F(FallbackIssuerTest, ReplacesAPlacementLeaderUntilTheNodesReachItAgain) {
+  start_placement(0);
+  run_nodes_for(5s, {"placement-0:1"});
+  run_nodes_for(8s, {});
+  for (int second = 0; second < 30; ++second) {
+    ASSERT_TRUE(issuer_.is_leader());
+    run_nodes_for(1s, {});
+  }
+  EXPECT_LT(wait_for_grant(1s), 1s);
+  run_nodes_for(5s, {"placement-0:1"});
+  EXPECT_TRUE(placements_[0]->service.is_leader());
+  EXPECT_FALSE(issuer_.is_leader());
+}
+
+// A known issue: the counts cannot tell this from an overload, in which a takeover does harm.
+TEST_F(FallbackIssuerTest, PlacementLeaderThatFewNodesReachIsExpectedToStay) {
+  start_placement(0);
+  for (int second = 0; second < 30; ++second) {
+    for (NodeId id = NodeId(3); id <= 20; ++id) issuer_.record_node_contact(id);
+    run_nodes_for(1s, {"placement-0:1"});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_issuer_led_), "has_issuer_led_");
+}
+
+TEST_F(FallbackIssuerTest, LeavesAPlacementLeaderWhileTheNodesFailAndReturn) {
+  start_placement(0);
+  for (int round = 0; round < 3; ++round) {
+    run_nodes_for(1500ms, {});
+    run_nodes_for(10s, {"placement-0:1"});
+    run_nodes_for(1s, {});
+    EXPECT_FALSE(world_.run_until([&] { return issuer_.is_leader(); }, 10s));
+  }
+  EXPECT_FALSE(has_issuer_led_);
 }
 
 }  // namespace
