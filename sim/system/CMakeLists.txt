@@ -8,6 +8,10 @@ target_link_libraries(bulkhead-sim PRIVATE bulkhead_simulator bulkhead_bugs_enab
 
 add_test(NAME simulator_seeds COMMAND bulkhead-sim --seeds 4000 --jobs 4)
 set_tests_properties(simulator_seeds PROPERTIES LABELS simulator PROCESSORS 4)
+foreach(scale pools small_pools aged_pools)
+  add_test(NAME simulator_seeds_${scale} COMMAND bulkhead-sim --scale ${scale} --seeds 100 --jobs 2)
+  set_tests_properties(simulator_seeds_${scale} PROPERTIES LABELS simulator PROCESSORS 2)
+endforeach()
 
 # Passes if some seed makes the comma-separated `bugs` fail `check`. Further arguments go to
 # bulkhead-sim.

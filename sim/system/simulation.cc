@@ -31,7 +31,7 @@ Value draw_choice(Random& random, std::initializer_list<Value> choices) {
 
 struct Scale {
   const char* name;
-  std::uint64_t weight;  // Low where a run is expensive.
+  std::uint64_t weight;  // Low where a run is expensive. With 0, it runs only by name.
   std::uint64_t server_capacity;
   std::uint64_t max_created_size;
   std::uint64_t max_volume_size;
@@ -60,9 +60,9 @@ constexpr std::array kScales{
 const Scale& draw_scale(Random& random, const SimulationOptions& options) {
   std::vector<std::uint64_t> weights;
   for (const Scale& scale : kScales) {
-    const bool is_enabled = options.scale_name.empty() || options.scale_name == scale.name;
-    weights.push_back(
-        is_enabled ? std::max<std::uint64_t>(scale.weight, !options.scale_name.empty()) : 0);
+    const std::uint64_t named_weight =
+        options.scale_name == scale.name ? std::max<std::uint64_t>(scale.weight, 1) : 0;
+    weights.push_back(options.scale_name.empty() ? scale.weight : named_weight);
   }
   return kScales[random.draw_weighted_index(weights)];
 }
