@@ -325,12 +325,6 @@ std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
     }
   }
   std::ranges::sort(replicas, {}, rank_by_copy_cost);
-  // Replicas that fit on a typical node are preferred, because they leave the emptiest ones free.
-  auto taken = take_replicas(replicas, size_bytes, [&](const ReportedReplica& replica) {
-    return replica.get_occupied_bytes() <= other_free_bytes / other_count * pool.size();
-  });
-  if (!taken.empty()) return taken;
-
   std::vector<std::pair<std::uint64_t, const Node*>> targets;  // With their free bytes.
   for (const auto& [free_bytes, index] : zone_.get_free_index()) {
     const Node& target = zone_.get_node(index);
@@ -340,11 +334,21 @@ std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
     }
     if (targets.size() == kMaxInspectedCount) break;
   }
-  return take_replicas(replicas, size_bytes, [&](const ReportedReplica& replica) {
-    const auto target = std::ranges::find_if(targets, [&](const auto& entry) {
+  const auto find_target = [&](const ReportedReplica& replica) {
+    return std::ranges::find_if(targets, [&](const auto& entry) {
       return entry.first >= replica.get_occupied_bytes() &&
              !entry.second->shares_rack(zone_.get_node(replica.peer));
     });
+  };
+  // Replicas that fit on a typical node are preferred, because they leave the emptiest ones free.
+  // All the free space may be in the rack of a replica's peer.
+  auto taken = take_replicas(replicas, size_bytes, [&](const ReportedReplica& replica) {
+    return replica.get_occupied_bytes() <= other_free_bytes / other_count * pool.size() &&
+           find_target(replica) != targets.end();
+  });
+  if (!taken.empty()) return taken;
+  return take_replicas(replicas, size_bytes, [&](const ReportedReplica& replica) {
+    const auto target = find_target(replica);
     if (target == targets.end()) return false;
     target->first -= replica.get_occupied_bytes();
     return true;

@@ -4,6 +4,14 @@ from harness import KIB, MIB, connect_nbd, generate_data, write_range
 from harness.placement import disable_optional_copies, limit_placement
 
 
+def check_write_after_failure(cluster):
+    handle = connect_nbd(cluster.attach_volume("large"))
+    write_range(handle, generate_data(4 * KIB))
+    cluster.kill_processes("a-server-1")
+    write_range(handle, generate_data(4 * KIB, 1), timeout_seconds=45)
+    assert handle.pread(4 * KIB, 0) == generate_data(4 * KIB, 1)
+
+
 def test_volumes_of_all_shards_of_a_disk_move_to_make_room(start_cluster):
     """Each target lacks 28 MiB, and each of its shards holds about 10 MiB."""
     cluster = start_cluster(servers_per_zone=5, server_capacity="64MiB", shards=4)
@@ -14,8 +22,19 @@ def test_volumes_of_all_shards_of_a_disk_move_to_make_room(start_cluster):
         with limit_placement(cluster, [f"a-server-{first}", f"a-server-{second}"]):
             for index in range(5):
                 cluster.create_volume(f"small-{first}-{second}-{index}", 4 * MIB)
-    handle = connect_nbd(cluster.attach_volume("large"))
-    write_range(handle, generate_data(4 * KIB))
-    cluster.kill_processes("a-server-1")
-    write_range(handle, generate_data(4 * KIB, 1), timeout_seconds=45)
-    assert handle.pread(4 * KIB, 0) == generate_data(4 * KIB, 1)
+    check_write_after_failure(cluster)
+
+
+def test_volume_whose_peer_has_all_free_space_is_passed_over(start_cluster):
+    """Each target lacks 12 MiB. Its largest volume has no server to move to."""
+    cluster = start_cluster(servers_per_zone=4, server_capacity="64MiB", shards=1)
+    disable_optional_copies(cluster)
+    with limit_placement(cluster, ["a-server-1", "a-server-2"]):
+        cluster.create_volume("large", 16 * MIB)
+    for number in (3, 4):
+        with limit_placement(cluster, ["a-server-2", f"a-server-{number}"]):
+            cluster.create_volume(f"medium-{number}", 6 * MIB)
+    with limit_placement(cluster, ["a-server-3", "a-server-4"]):
+        for index in range(12):
+            cluster.create_volume(f"small-{index}", 4 * MIB + 512 * KIB)
+    check_write_after_failure(cluster)
