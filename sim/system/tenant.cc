@@ -39,14 +39,6 @@ bool reports_ended_attachment(const pb::ControllerRequest& request, const Status
           (absl::IsAborted(status) || absl::IsFailedPrecondition(status)));
 }
 
-// The members may have stored only the operation of a resize, which a rebuild then completes again.
-std::uint64_t get_planned_size(const pb::VolumeRecord& record) {
-  std::uint64_t size = get_volume_size(record);
-  for (const pb::VolumeOperation& operation : record.operations())
-    size = std::max(size, operation.resize().size_bytes());
-  return size;
-}
-
 // One member's replica is gone, and the other member has restarted since a controller checked it.
 bool may_lack_fence(Workload& workload, const pb::VolumeRecord& record) {
   const PairId pair_id(record.volume_id());
@@ -92,7 +84,7 @@ Tenant::Tenant(Workload& workload, std::string name)
 void Tenant::handle_record(const Zone::RecordHistory& history) {
   const pb::VolumeRecord& record = history.back();
   if (record.volume_id() != volume_id_ || record.is_deleted() || history.size() < 2) return;
-  if (!record.is_unconfirmed() && get_planned_size(record) < resized_sizes_[volume_id_]) {
+  if (!record.is_unconfirmed() && get_volume_size(record) < resized_sizes_[volume_id_]) {
     workload_.verdict.report("lost_resize", "volume {} has {} bytes after a resize to {}",
                              volume_id_, get_volume_size(record), resized_sizes_[volume_id_]);
   }
