@@ -27,7 +27,7 @@ An unreadable data block of the last batch also affected all replicas, because i
 
 **What remains.** All replicas need their peers or a [stored witness](../docs/replication.md#restarts-and-old-disks) in three cases.
 
-- The batch's first block is lost. For most batches that is the only block that names replicas: a commit, a change of metadata or a write of whole chunks has no other, and data blocks are the tenant's.
+- The batch's first block is lost, or the block after the last batch, which may have been the first block of another. For most batches that is the only block that names replicas: a commit, a change of metadata or a write of whole chunks has no other, and data blocks are the tenant's.
   Two batches for different replicas then leave the same disk, so no recovery can tell them apart. A narrower answer needs another block in every batch.
 - The header is lost, and the records fill more than one block. Recovery could search for the trailer, but a torn attempt at the same batch may have left one there that names other replicas.
 - The batch changes more than 40 replicas. The record of the loss must replace the header in one atomic sector write.
@@ -43,4 +43,4 @@ An unreadable data block of the last batch also affected all replicas, because i
 
 **Tests.** `LogDamageTest.NoFlippedBitIsTakenForATornWrite` and `TwoFlippedBitsInTheHeaderOrTheRecordsSpareTheIdleReplica` require that the idle replica is not affected; both used to
 require the opposite. Others cover a damaged trailer, two damaged headers, batches of up to 120 writes and an unreadable data block. `test_damaged_batch_of_another_volume_stops_no_read` runs the real programs, and
-`test_destroyed_batch_of_another_volume_stops_no_read` shows what remains, as an expected failure.
+`test_destroyed_batch_of_another_volume_stops_no_read` shows what remains, as an expected failure, as do three `IsExpectedTo` tests of the store.

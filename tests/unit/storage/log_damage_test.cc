@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -234,6 +235,42 @@ TEST_F(LogDamageTest, UnreadableBlockCostsNothingOutsideTheLastBatch) {
     EXPECT_EQ(damage && damage->affects(kWrittenPair), is_in_batch || is_first_block) << offset;
     EXPECT_EQ(store_.read(kIdlePair, 0, 1), Tags{kLogAreaCount}) << offset;
   }
+}
+
+// The next three tests are known issues: the store cannot tell that the idle replica lost nothing.
+void expect_idle_replica_is_affected(SimulatedStore& store) {
+  ASSERT_TRUE(store.open().ok());
+  const auto& damage = store->get_log_damage();
+  const bool is_idle_affected = damage && damage->affects(kIdlePair);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_idle_affected), "is_idle_affected");
+}
+
+TEST_F(LogDamageTest, UnreadableBlockAfterTheLastBatchIsExpectedToAffectTheIdleReplica) {
+  write_last_batch(make_content(0, {kTag}).data);
+  store_.medium.make_unreadable(batch_offset_ + 2 * kBlockSize);
+  expect_idle_replica_is_affected(store_);
+}
+
+TEST_F(LogDamageTest, LostHeaderOfABatchOfManyWritesIsExpectedToAffectTheIdleReplica) {
+  for (Tag i = 1; i < 60; ++i) store_.write(kWrittenPair, i * kBlockSize, {kTag + i});
+  write_last_batch(make_content(0, {kTag}).data);
+  modify_batch([](auto bytes) { std::ranges::fill(bytes.first(kSectorSize), 0xa5); });
+  expect_idle_replica_is_affected(store_);
+}
+
+TEST(WideBatchTest, DamagedBatchOf41ReplicasIsExpectedToAffectTheIdleReplica) {
+  SimulatedStore store(64 * kMiB);
+  ASSERT_TRUE(store.open().ok());
+  ASSERT_TRUE(store->create_replica(kIdlePair, kMiB, "").ok());
+  store.run_until_idle();
+  for (PairId id(100); id <= 140; ++id) {
+    ASSERT_TRUE(store->create_replica(id, kMiB, "").ok());
+    store.write(id, 0, {kTag + id});
+  }
+  ASSERT_TRUE(store.flush());
+  store.lose_power();
+  store.medium.corrupt_block(store.find_blocks(kTag + 140).at(0));
+  expect_idle_replica_is_affected(store);
 }
 
 TEST(UnreadableDiskTest, IsNeverFormatted) {
