@@ -9,7 +9,7 @@ Gathering spare room in advance had the same filter.
 
 **Fix.** If those volumes do not suffice, placement takes others that fit on the 32 emptiest servers, outside their peers' racks. Gathering leaves out the servers whose room it keeps.
 
-**The same kind.** The selection also ignored the bytes that a volume's snapshots pin. It chose a trimmed volume whose snapshots fitted nowhere, and chose it again after each failure. It now counts those bytes, and
+**The same kind.** The selection also ignored the bytes that a volume's snapshots pin. In a unit test, it chose a trimmed volume whose snapshots fitted nowhere. It now counts those bytes, and
 leaves out the volumes whose move has just failed.
 
 **Cost.** Such zones now copy volumes in order to make or keep room, within the budget.
