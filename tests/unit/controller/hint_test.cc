@@ -213,6 +213,9 @@ TEST_F(HintTest, RebuildLetsTheMembersCreateASegmentThatAPendingResizeAdds) {
   resume_nodes({4});
   world_.run_for(15s);
   EXPECT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_THAT(get_volume("s").health_reason(), testing::HasSubstr("rebuild accept-volume"));
+  EXPECT_EQ(call("list_volumes {filter {is_unhealthy: true search: 's'}}")->page().volumes_size(),
+            1);
   EXPECT_EQ(control_rebuild("ACCEPT", id), StatusCode::kOk);
   world_.run_for(3s);
   EXPECT_TRUE(get_node(NodeId(1)).configs.at(id).were_replicas_created());
