@@ -360,12 +360,19 @@ def test_concurrent_creates_of_a_spread_group_purge_only_for_the_one_that_fits(s
 
 
 def test_remirror_that_is_making_room_purges_deleted_volumes(start_cluster):
-    cluster = start_cluster(servers_per_zone=4, server_capacity="128MiB", shards=1)
+    cluster = start_cluster(servers_per_zone=6, server_capacity="128MiB", shards=1)
     disable_optional_copies(cluster)
-    cluster.create_volume("db", 120 * MIB)
+    with limit_placement(cluster, SERVERS[:2]):
+        cluster.create_volume("db", 120 * MIB)
+    with limit_placement(cluster, ["a-server-5", "a-server-6"]):  # They can take the small volumes.
+        cluster.create_volume("live", 64 * MIB)
     names = [f"small-{index}" for index in range(3)]
-    for name in names:
-        cluster.create_volume(name, 16 * MIB)
+    with limit_placement(cluster, SERVERS[2:]):
+        for name in names:
+            create_written_volume(cluster, name, 16 * MIB).shutdown()
+            cluster.cli.run("volume", "detach", name)
+    # The moves then take at least 48 s.
+    cluster.cli.run("recovery", "set-budget", "1MiB/s", "--zone", "a")
     handle = connect_nbd(cluster.attach_volume("db"))
     write_range(handle, generate_data(4 * KIB))
     time.sleep(REPORT_SECONDS)
@@ -375,7 +382,7 @@ def test_remirror_that_is_making_room_purges_deleted_volumes(start_cluster):
                "placement clears a server", 60)
     for name in names:
         cluster.cli.run("volume", "delete", name)
-    assert poll_command(handle, cookie, 10)  # Placement gives up a clearing after 15 s.
+    assert poll_command(handle, cookie, 10)
 
 
 def test_server_list_includes_what_snapshots_pin(start_cluster):
