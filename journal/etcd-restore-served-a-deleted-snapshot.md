@@ -14,6 +14,10 @@ name snapshots wait while the volume is unconfirmed, or while a live id is unlis
 **Rejected.** Waiting for both members' reports without a summary would still list the deleted snapshot of a former member, and cannot tell it from one that
 only a former member has left. A range without an upper end would delete the snapshots of a later history that returns after `accept-volume`.
 
-**Cost.** Up to about 1 KiB in the config of a volume with 250 snapshots. It needs feature level 3, because an earlier server ignores a config that is too large.
+**Cost.** Up to about 1 KiB in the config of a volume with 250 snapshots.
 
-**Tests.** `SnapshotSummaryTest`, `test_restore_lists_only_the_later_snapshot_of_a_name`.
+**During an upgrade.** The summary first needed feature level 3, because a server of 0.3.0 ignores a config of more than 3,250 bytes. A loss of etcd before that level
+still listed the deleted snapshot. But such a server keeps unknown fields of a config, and returns them to a rebuild. An upgraded controller therefore sends the summary at level 2 too,
+unless the config would exceed that size. Level 1 has no snapshots. A deletion by a controller of 0.3.0 is covered from the volume's next config.
+
+**Tests.** `SnapshotSummaryTest`, `SnapshotZoneTest.DeletionOfASnapshotOutlivesEtcdAtLevel2`, `test_restore_lists_only_the_later_snapshot_of_a_name`.

@@ -9,8 +9,10 @@ reaches an older copy that is set aside. Without them, it refuses to choose betw
 history, because a recovery from a stopped server's disk needs that one.
 
 `volume promote` and `volume discard-copy` took the first of a server's copies. They now need `--last-sequence` if it lists several.
-Two copies with the same sequence number on two shards of one server cannot be told apart that way.
+Two copies with the same sequence number on two shards could not be told apart that way, and the first was taken. Both commands now also take `--epoch`, and the controller
+refuses a selector that matches copies of different epochs.
 
-The test is `test_kept_copy_beside_a_member_on_another_shard_is_exported`.
+The tests are `test_kept_copy_beside_a_member_on_another_shard_is_exported`, `test_one_of_several_copies_on_a_server_must_be_selected` and
+`KeptCopiesTest.MemberEpochSelectsOneOfTwoCopiesWithTheSameLastSequence`. `test_copy_of_another_history_is_set_aside_for_a_re_mirror` has the export's warning.
 
 **Cost.** An export from a disk with copies of two histories now needs `--epoch` and `--last-sequence`.

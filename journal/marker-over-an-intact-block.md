@@ -19,7 +19,17 @@ for a fresh copy.
 
 Letting the target keep a matching block under the mark would need no reply. The block would then wait for a write of the pair, which a lone member cannot make.
 
-**What remains.** A block without a usable checksum is overwritten as before. And a lone member still does not return an intact block under a mark that was copied, for example
+**Third fix.** A block without a usable checksum was still overwritten. No automatic use of the candidate's block is safe there. Two histories, one that wrote the block after
+the candidate's watermark and one that wrote only its neighbor, leave the same chunk versions. With a damaged checksum page nothing else differs. A CRC32C of an earlier
+format differs for most data, but not for a block that ends in its own CRC32C, so a match could return an outdated block. A mismatch does prove that the block is outdated.
+
+The target therefore [sets its copy aside](former-member-blocks-remirror.md) before an error marker replaces a block that no checksum has ruled out, and an operator can export it.
+That costs the volume's size and its stored bytes and raises an alert. The first version kept the copy until `discard-copy`, which the simulator
+reported as leaked space in 4 of 500 seeds with scattered rot. It is now deleted once that server's member has no bad block, and none is made for a marker from an
+earlier pair, for which a former member is kept. `UnidentifiedBlockTest` covers it.
+
+**What remains.** The block is still overwritten below feature level 3, without that space, by such a marker, and on a standby that may be evicted at any time anyway. Refusing the copy instead
+would stop all writes of the volume for a block that may be outdated. And a lone member still does not return an intact block under a mark that was copied, for example
 one from an earlier pair. No fix is safe there: the mark tells the absent source that nobody has read the block, so the source may take a former member's unacknowledged write instead,
 and the lone member cannot reach it to take that promise back. The read waits for the next re-mirror and then succeeds
 (`UndecidedBlockTest.CandidateWithTheIntactBlockReturnsItOnlyOnceThePairHasIt`).

@@ -32,6 +32,7 @@ taken once for a block that both members have lost and that was written since. E
 Either may match, so random damage passes with a probability of 2^-31 instead of 2^-32, and CRC32C's guarantee for bursts is gone. One or two flipped bits always change the new checksum.
 
 **What remains.** A block that an earlier release stored, or whose checksum page is damaged too, still depends on versions. For the second, no durable fact about the block is left, so
-any answer could be outdated. The first could be covered by recording each replica's last sequence number at the conversion, which was not built.
+any answer could be outdated. The first could be covered by recording each replica's last sequence number at the conversion, which was not built: it would not
+help a former member that left before the conversion. Such a former member is kept for an export while the audit or the mark lasts, and is [set aside](marker-over-an-intact-block.md) if it becomes a target.
 
 **Tests.** `NeighborOfBadBlockTest`, whose last tests show that an outdated block is refused, and what remains as an expected failure. `FormatTest` has the checksum's properties.

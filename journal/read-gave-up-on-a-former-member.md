@@ -19,7 +19,12 @@ is up without a copy, has a new disk or was removed. `volume explain` names the 
 **Cost.** Such a read waits without a limit until an operator acts, and also while no controller answers. A volume's record grows by 8 bytes for each removed member, which the next
 cutover drops unless that server may still hold a copy.
 
-**What remains.** The list is empty for cutovers of an earlier release, and after a rebuild of etcd. The timeout then applies as before.
+**Second fix.** The list is empty for cutovers of an earlier release, and after a rebuild of etcd, so the timeout applied as before. The controller now also counts each absent
+node that has not reported since a rebuild or has not been upgraded. One that has been back has reported its kept copies, and counts by that report. A later leader knows only that it had
+some, and counts it for every pair. The cost is that a read of a block that is lost may wait for a server that never held it.
+
+**What remains.** A rebuild cannot know a server that is away, is in no backup, and is named by no config. Storing the removed members in every config would cover that. It was not built, because
+that read would wait for a node without a record, which no operator could name or remove. `RebuildWithoutABackupIsExpectedToForgetARemovedMemberThatIsAway` is its expected failure. The read fails, and a read after that server's return succeeds.
 
 **Tests.** `InheritedBadBlockTest.ReadWaitsForAsLongAsTheFormerMemberMayReturn` and `ReadFailsOnceTheFormerMemberHasBeenRemoved`,
-`KeptCopiesTest.RemovedMemberMayHoldACopyWhileItIsAwayOrReportsOne`, and `test_explanation_names_the_former_member_that_a_read_waits_for`.
+`KeptCopiesTest.RemovedMemberMayHoldACopyWhileItIsAwayOrReportsOne`, `NodeThatIsAwaySinceARebuildMayHoldACopy`, `AbsentNodeMayHoldACopyIfItIsNotUpgradedOrHasReportedOne`, and `test_explanation_names_the_former_member_that_a_read_waits_for`.

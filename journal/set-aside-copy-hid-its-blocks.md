@@ -12,6 +12,10 @@ written since the promotion now waits in the same way. The cost is that such a b
 Giving the marks an earlier epoch was rejected by reading: the promoted copy could then not repair a transient error before it had a peer.
 
 The same mistake affected a block that both members lose after the re-mirror. A replica now searches its server's set-aside copies for its own bad block,
-before it asks others and before it answers them. `SetAsideBesideMemberTest` failed without that. A server without any replica of the volume is not asked.
+before it asks others and before it answers them. `SetAsideBesideMemberTest` failed without that.
+
+A server that had only such a copy was still not asked, because members know of a holder only from its polls. It now polls like a former member, with the latest config that it has heard of
+and without sequence numbers, and answers by the checksum. That costs a message to each member and a query of the controller every 10 s.
+`ServerWithOnlyACopyThatIsSetAsideSuppliesABlock` covers it.
 
 `CopyThatIsSetAsideSuppliesABlockToTheSource` and `ReadAfterAPromotionWaitsForACopyOfTheEarlierHistory` in `LastResortTargetTest` failed before the fix.

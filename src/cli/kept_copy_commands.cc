@@ -1,5 +1,9 @@
 // Commands that promote or discard a copy that a server has kept.
 
+#include <fmt/format.h>
+
+#include <set>
+
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/volume_resolver.h"
@@ -12,6 +16,11 @@ namespace {
 using nlohmann::json;
 using enum Parameter::Kind;
 
+std::string format_copy_options(const json& copy) {
+  return fmt::format("--epoch {} --last-sequence {}", format_field(copy, "member_epoch"),
+                     format_field(copy, "last_sequence"));
+}
+
 // The kept copy of --segment on the server --from. Each of its shards may have one.
 Result<json> select_copy(const CliSession& session, const json& document) {
   const std::string server = session.arguments.get_text("--from");
@@ -20,33 +29,39 @@ Result<json> select_copy(const CliSession& session, const json& document) {
       "--segment", make_integer_parser(0, kMaxSegmentCount - 1), segment_index));
   std::vector<json> copies;
   for (const json& copy : document.value("kept_copies", json::array())) {
+    const auto matches_option = [&](const char* option, const char* field) {
+      return !session.arguments.has(option) ||
+             session.arguments.get_text(option) == format_field(copy, field);
+    };
     if (copy.at("server") == server && copy.value("segment", 0) == segment_index &&
-        (!session.arguments.has("--last-sequence") ||
-         session.arguments.get_text("--last-sequence") == format_field(copy, "last_sequence"))) {
+        matches_option("--epoch", "member_epoch") &&
+        matches_option("--last-sequence", "last_sequence")) {
       copies.push_back(copy);
     }
   }
-  const auto is_distinct = [&](const json& copy) {
-    return copy.at("last_sequence") != copies.front().at("last_sequence");
-  };
-  if (std::ranges::any_of(copies, is_distinct)) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "server {:?} keeps {} copies of {}\nSelect one with --last-sequence. "
-                      "`bulkhead volume explain` lists their sequence numbers.",
-                      server, copies.size(), session.arguments.get_text("NAME"));
+  std::set<std::string> options;
+  for (const json& copy : copies) options.insert(format_copy_options(copy));
+  if (options.size() > 1) {
+    return make_error(
+        StatusCode::kFailedPrecondition, "server {:?} keeps {} copies of {}\nSelect one with {}.",
+        server, copies.size(), session.arguments.get_text("NAME"), fmt::join(options, " or "));
   }
   if (!copies.empty()) return copies.front();
   return make_error(StatusCode::kNotFound,
                     "server {:?} has reported no kept copy of {}{}\nStart the server. `bulkhead "
                     "volume explain` lists the copies, and their --segment if there is one.",
                     server, session.arguments.get_text("NAME"),
-                    session.arguments.has("--last-sequence") ? " with that --last-sequence" : "");
+                    session.arguments.has("--epoch") || session.arguments.has("--last-sequence")
+                        ? " that matches the options"
+                        : "");
 }
 
-json make_selector(const json& copy) {
-  return {{"server", copy.at("server")},
-          {"segment", copy.value("segment", 0)},
-          {"last_sequence", copy.at("last_sequence")}};
+json make_selector(const CliSession& session, const json& copy) {
+  json selector{{"server", copy.at("server")},
+                {"segment", copy.value("segment", 0)},
+                {"last_sequence", copy.at("last_sequence")}};
+  if (session.arguments.has("--epoch")) selector["member_epoch"] = copy.at("member_epoch");
+  return selector;
 }
 
 std::string describe_promotion_loss(const json& explanation, const json& copy) {
@@ -77,7 +92,7 @@ Status promote_copy(const CliSession& session) {
                       loss);
   }
   BULKHEAD_ASSIGN_OR_RETURN(volume, change_volume(session, explanation.at("volume"), "POST",
-                                                  "/promote", make_selector(copy)));
+                                                  "/promote", make_selector(session, copy)));
   volume["lost_writes_after_sequence"] = copy.at("last_sequence");
   return print_result(session.arguments, volume,
                       fmt::format("Promoted the copy of {} on {}. The volume has lost {}.\nAttach "
@@ -92,14 +107,13 @@ Status discard_copy(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(copy, select_copy(session, list));
   if (!session.arguments.has("--accept-data-loss")) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "the copy on {} {}\nIf `bulkhead volume export` with --epoch {} "
-                      "--last-sequence {} has saved it, or it is not needed, repeat this with "
-                      "--accept-data-loss.",
+                      "the copy on {} {}\nIf `bulkhead volume export` with {} has saved it, or it "
+                      "is not needed, repeat this with --accept-data-loss.",
                       format_field(copy, "server"), describe_kept_copy(copy),
-                      format_field(copy, "member_epoch"), format_field(copy, "last_sequence"));
+                      format_copy_options(copy));
   }
   BULKHEAD_RETURN_IF_ERROR(
-      session.api.call({"POST", target + "/discard-copy", make_selector(copy)}).status());
+      session.api.call({"POST", target + "/discard-copy", make_selector(session, copy)}).status());
   return print_result(session.arguments, copy,
                       fmt::format("Discarded the copy on {}.", format_field(copy, "server")));
 }
@@ -113,6 +127,7 @@ CommandList list_kept_copy_commands() {
       make_tenant_parameter(),
       {"--from", kRequired, "SERVER", "The server that keeps the copy; see `volume explain`"},
       {"--segment", kOptional, "INDEX", "Of a segmented volume; 0 by default"},
+      {"--epoch", kOptional, "NUMBER", "Of the copy, if the server keeps several"},
       {"--last-sequence", kOptional, "NUMBER", "Of the copy, if the server keeps several"},
       {"--accept-data-loss", kFlag, "", "Without it, only say what would be lost"}};
   return {

@@ -18,20 +18,34 @@ namespace {
 Result<const NodeState*> find_holder(const ZoneState& zone, VolumeId id,
                                      const pb::CopySelector& selector) {
   // A server's shards may each have a copy.
+  const NodeState* holder = nullptr;
   for (const NodeId node_id : zone.nodes.list_server_nodes(selector.server_name())) {
     const NodeState& node = *zone.nodes.find(node_id);
     const auto copy = node.kept_copies.find(id);
     if (copy == node.kept_copies.end() ||
-        copy->second.last_sequence() != selector.last_sequence()) {
+        copy->second.last_sequence() != selector.last_sequence() ||
+        (selector.member_epoch() != 0 && copy->second.member_epoch() != selector.member_epoch())) {
       continue;
     }
-    if (node.is_up()) return &node;
+    if (holder == nullptr) holder = &node;
+    if (holder->kept_copies.at(id).member_epoch() != copy->second.member_epoch()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "server {} keeps several copies of volume {} with last_sequence {}: select "
+                        "one by its member_epoch",
+                        selector.server_name(), format_volume_id(id), selector.last_sequence());
+    }
+  }
+  if (holder != nullptr && holder->is_up()) return holder;
+  if (holder != nullptr) {
     return make_error(StatusCode::kFailedPrecondition, "server {} is down: start it",
                       selector.server_name());
   }
   return make_error(StatusCode::kNotFound,
-                    "server {} has reported no kept copy of volume {} with last_sequence {}",
-                    selector.server_name(), format_volume_id(id), selector.last_sequence());
+                    "server {} has reported no kept copy of volume {} with last_sequence {}{}",
+                    selector.server_name(), format_volume_id(id), selector.last_sequence(),
+                    selector.member_epoch() != 0
+                        ? fmt::format(" and member_epoch {}", selector.member_epoch())
+                        : "");
 }
 
 bool has_kept_writes(const pb::KeptCopy& copy) {

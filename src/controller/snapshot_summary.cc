@@ -7,6 +7,9 @@
 namespace bulkhead {
 namespace {
 
+// A server of feature level 2 ignores a config that is larger without its labels.
+constexpr std::size_t kMaxLevel2ConfigSize = 3250;
+
 // Returns whether it has removed any of `unreported_ids`.
 bool remove_listed_ids(pb::SnapshotCatalog& catalog) {
   auto& ids = *catalog.mutable_unreported_ids();
@@ -46,9 +49,12 @@ void fill_stored_config(const ZoneState& zone, const pb::VolumeRecord& record,
   config.set_is_unfinished_clone(record.clone_state() == pb::VolumeRecord::CLONE_UNFINISHED &&
                                  get_segment_index(record) == 0);
   // A later segment does not list the snapshots that precede it.
-  if (zone.feature_level >= FeatureLevel::kLevel3 && record.has_snapshots() &&
-      !record.is_deleted() && get_segment_index(record) == 0) {
-    *config.mutable_snapshot_summary() = summarize_snapshots(record);
+  if (!record.has_snapshots() || record.is_deleted() || get_segment_index(record) != 0) return;
+  // Such a server stores the summary as an unknown field, and returns it to a rebuild.
+  *config.mutable_snapshot_summary() = summarize_snapshots(record);
+  if (zone.feature_level < FeatureLevel::kLevel3 &&
+      config.ByteSizeLong() - config.attributes().labels().ByteSizeLong() > kMaxLevel2ConfigSize) {
+    config.clear_snapshot_summary();
   }
 }
 

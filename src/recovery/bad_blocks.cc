@@ -69,30 +69,33 @@ bool is_lost_content(const Buffer& block, std::uint32_t lost_checksum) {
          storage::compute_block_checksum(block.as_string_view()) == lost_checksum;
 }
 
-void find_lost_content(Store& store, std::vector<PairId> store_ids, ByteRange range,
+void find_lost_content(Store& store, std::vector<ImageId> images, ByteRange range,
                        std::uint32_t lost_checksum, absl::AnyInvocable<void(Buffer)> completion) {
-  std::erase_if(store_ids, [&](PairId id) {
-    const StoredReplica* stored = store.find_replica(id);
-    return stored == nullptr || !is_block_range(range, stored->size);
+  std::erase_if(images, [&](ImageId image) {
+    const StoredReplica* stored = store.find_replica(image.pair_id);
+    return stored == nullptr || !is_block_range(range, stored->size) ||
+           (image.snapshot_id != 0 && store.find_snapshot(image) == nullptr);
   });
-  if (store_ids.empty()) return completion({});
-  const PairId id = store_ids.front();
-  store_ids.erase(store_ids.begin());
-  store.read(id, range,
-             [&store, store_ids = std::move(store_ids), range, lost_checksum,
+  if (images.empty()) return completion({});
+  const ImageId image = images.front();
+  images.erase(images.begin());
+  store.read(image, range,
+             [&store, images = std::move(images), range, lost_checksum,
               completion = std::move(completion)](ReadResult content) mutable {
                if (is_lost_content(content.data, lost_checksum))
                  return completion(std::move(content.data));
-               find_lost_content(store, std::move(store_ids), range, lost_checksum,
+               find_lost_content(store, std::move(images), range, lost_checksum,
                                  std::move(completion));
              });
 }
 
-std::vector<PairId> list_set_aside_ids(const ReplicaTable& replicas, PairId id) {
-  std::vector<PairId> store_ids;
+std::vector<ImageId> list_kept_images(const Store& store, const ReplicaTable& replicas, PairId id) {
+  std::vector<ImageId> images;
   const auto [first, last] = replicas.get_set_aside_copies().get_copies().equal_range(id);
-  for (auto entry = first; entry != last; ++entry) store_ids.push_back(entry->second.store_id);
-  return store_ids;
+  for (auto entry = first; entry != last; ++entry) images.emplace_back(entry->second.store_id);
+  if (store.find_snapshot({id, kPreservedHeadId}) != nullptr)
+    images.emplace_back(id, kPreservedHeadId);
+  return images;
 }
 
 BlockMatch match_block(const Replica& former, const PairHistory& history, std::uint64_t offset,
@@ -119,38 +122,47 @@ BlockMatch match_block(const Replica& former, const PairHistory& history, std::u
 
 BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId member_id,
                             const PairHistory& history, std::uint64_t offset,
-                            const BlockOrigin& origin) {
+                            const BlockOrigin& origin, SnapshotId snapshot_id) {
   const PairId id = copy.get_id();
+  const ImageId image(id, snapshot_id);
   const pb::KeptBlocks& kept = copy.get_record().kept_blocks();
   const std::uint64_t index = offset / kChunkSize;
   const auto descent = history.find_descent(copy.get_history());
   // A block that is not written may have been cleared by a copy that stopped inside its chunk.
   if (!copy.get_record().has_kept_blocks() || !copy.can_supply_blocks() || !descent ||
       kept.last_sequence() < origin.sequence ||
-      (store.get_written_blocks(id, index) & compute_block_mask(index, {offset, kBlockSize})) ==
+      (store.get_written_blocks(image, index) & compute_block_mask(index, {offset, kBlockSize})) ==
           0) {
     return BlockMatch::kNone;
   }
   const Sequence shared_sequence = std::min(Sequence(kept.shared_sequence()),
                                             descent->shared_sequence.value_or(kUnknownVersion));
-  // Another source may have sent a write that this member lacks.
-  const bool is_unchanged =
-      kept.source_node_id() == member_id ||
-      store.get_block_version(id, offset) <=
-          std::max(shared_sequence, copy.get_watermarks().find_span(index).sequence);
   const bool has_acknowledged_writes = kept.cutover_epoch() >= origin.cutover_epoch;
   const bool has_members_writes = origin.has_uncommitted_write
                                       ? has_acknowledged_writes && shared_sequence != 0 &&
                                             kept.last_sequence() >= shared_sequence
                                       : origin.sequence <= shared_sequence;
+  const BlockMatch inexact_match =
+      has_acknowledged_writes ? BlockMatch::kAcknowledged : BlockMatch::kNone;
+  // A snapshot has neither marks nor a version for each block.
+  if (snapshot_id != 0) {
+    return has_members_writes && store.get_chunk_version(image, index) <= shared_sequence
+               ? BlockMatch::kExact
+               : inexact_match;
+  }
+  // Another source may have sent a write that this member lacks.
+  const bool is_unchanged =
+      kept.source_node_id() == member_id ||
+      store.get_block_version(id, offset) <=
+          std::max(shared_sequence, copy.get_watermarks().find_span(index).sequence);
   // The removed member keeps even its own write under a source's mark.
   const std::optional<BlockOrigin> mark = find_block_origin(store, id, offset);
   const bool may_have_own_write =
       mark && (mark->sequence == kUnknownVersion ||
                is_removed_from_pair(store.get_node_id(), Epoch(kept.cutover_epoch()),
                                     history.get_list(), origin.cutover_epoch));
-  if (has_members_writes && is_unchanged && !may_have_own_write) return BlockMatch::kExact;
-  return has_acknowledged_writes ? BlockMatch::kAcknowledged : BlockMatch::kNone;
+  return has_members_writes && is_unchanged && !may_have_own_write ? BlockMatch::kExact
+                                                                   : inexact_match;
 }
 
 // The pair takes such a block like an exact one. So it is kept only if the source's mark proves

@@ -30,12 +30,12 @@ bool may_have_been_read(const Replica& member, const BlockOrigin& origin);
 // Whether `block` is the content that had the checksum in ReadResult::lost_checksums. That is the
 // test that a read from the own disk must pass. A checksum of format 2 or 3 matches nothing.
 bool is_lost_content(const Buffer& block, std::uint32_t lost_checksum);
-// Passes the first block in `range` of `store_ids` that has `lost_checksum`, or an empty buffer.
+// Passes the first block in `range` of `images` that has `lost_checksum`, or an empty buffer.
 // With nothing to read, it does so at once.
-void find_lost_content(Store& store, std::vector<PairId> store_ids, ByteRange range,
+void find_lost_content(Store& store, std::vector<ImageId> images, ByteRange range,
                        std::uint32_t lost_checksum, absl::AnyInvocable<void(Buffer)> completion);
-// The ids under which the store has the pair's copies that are set aside.
-std::vector<PairId> list_set_aside_ids(const ReplicaTable& replicas, PairId id);
+// The pair's copies that are set aside, and its preserved head.
+std::vector<ImageId> list_kept_images(const Store& store, const ReplicaTable& replicas, PairId id);
 
 enum class BlockMatch {
   kNone,
@@ -47,9 +47,10 @@ BlockMatch match_block(const Replica& former, const PairHistory& history, std::u
                        const BlockOrigin& origin);
 
 // The same for a copy with KeptBlocks, and a block that is bad on the member `member_id`.
+// `snapshot_id` is 0 for the head, or kPreservedHeadId.
 BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId member_id,
                             const PairHistory& history, std::uint64_t offset,
-                            const BlockOrigin& origin);
+                            const BlockOrigin& origin, SnapshotId snapshot_id = SnapshotId());
 // Whether a candidate keeps its block in the place of an error marker from `source_id`.
 bool keeps_own_block(const Store& store, const Replica& candidate, NodeId source_id,
                      std::uint64_t offset, const BlockOrigin& origin);

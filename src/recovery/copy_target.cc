@@ -9,6 +9,7 @@
 #include "recovery/blocks.h"
 #include "recovery/piece_compressor.h"
 #include "replication/error_markers.h"
+#include "storage/engine/format.h"
 
 namespace bulkhead {
 namespace {
@@ -38,11 +39,36 @@ CopyTarget::CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas,
       reclaim_timer_(runtime) {}
 
 void CopyTarget::handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
+  if (message.has_block_query()) return handle_block_query(sender, message);
   if (const std::uint64_t size = message.copy_data().uncompressed_size(); size != 0) {
     // A payload that is not whole blocks ends the copy, in its turn.
     payload = decompress_piece(payload, size).value_or(Buffer::allocate_zeroed(1));
   }
   inbox_.add_message(sender, message, std::move(payload));
+}
+
+void CopyTarget::handle_block_query(NodeId sender, const pb::PeerMessage& message) {
+  const PairId id(message.volume_id());
+  const ByteRange range{message.block_query().offset(), kBlockSize};
+  const std::uint32_t lost_checksum = message.block_query().lost_checksum();
+  const std::uint64_t copy_id = message.exchange_id();
+  const auto send_reply = [this, sender, id, copy_id](Buffer data) {
+    pb::PeerMessage reply = make_peer_message(id, copy_id);
+    reply.set_block_reply(true);
+    inbound_.send(sender, reply, std::move(data));
+  };
+  const Replica* replica = find_copy_replica(id, sender, copy_id);
+  if (replica == nullptr || !replica->contains(range)) return send_reply({});
+  store_.read(id, range, [=, this](ReadResult content) {
+    if (is_lost_content(content.data, lost_checksum)) return send_reply(std::move(content.data));
+    // A checksum of an earlier format cannot identify a block, but it can rule one out.
+    if (find_copy_replica(id, sender, copy_id) != nullptr &&
+        !storage::verify_block(content.data.as_string_view(), lost_checksum)) {
+      candidates_.at(id).outdated_offsets.insert(range.offset);
+    }
+    find_lost_content(store_, list_kept_images(store_, replicas_, id), range, lost_checksum,
+                      send_reply);
+  });
 }
 
 void CopyTarget::apply_message(CopyInbox::Entry& entry) {
@@ -100,6 +126,7 @@ void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
       .source = sender,
       .copy_id = message.exchange_id(),
       .is_source_of_level1 = !message.begin_copy().has_last_sequence(),
+      .source_committed_sequence = Sequence(message.begin_copy().committed_sequence()),
       .idle_since = runtime_.get_time()};
   start_chunk_list(**replica, 0);
 }
@@ -163,13 +190,14 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
       range.offset / kChunkSize != (range.get_end() - 1) / kChunkSize ||
       !are_blocks_in_range(data.bad_blocks(), range) ||
       data.origins_size() > data.bad_blocks_size() ||
-      !std::ranges::all_of(data.marks(),
-                           [&](const pb::CopiedMark& mark) {
-                             return replica.contains({mark.offset(), kBlockSize});
-                           }) ||
-      !make_room_for_install(replica.get_id(), range)) {
+      !std::ranges::all_of(data.marks(), [&](const pb::CopiedMark& mark) {
+        return replica.contains({mark.offset(), kBlockSize});
+      })) {
     return false;
   }
+  if (!payload.empty() || data.clears_chunk()) preserve_head(replica, data);
+  set_aside_intact_blocks(replica, data);
+  if (!make_room_for_install(replica.get_id(), range)) return false;
   const std::uint64_t index = range.offset / kChunkSize;
   if (replica.get_record().has_kept_blocks() && !payload.empty())
     defer_clearing(replica.get_id(), *entry.message.mutable_copy_data(), range);
@@ -211,6 +239,58 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   return true;
 }
 
+// The source's peer may lack an uncommitted write, and have lost the block that it replaces. That
+// block is needed if the source is lost before the cutover.
+void CopyTarget::preserve_head(const Replica& replica, const pb::CopyData& data) {
+  const PairId id = replica.get_id();
+  if (!replica.get_record().has_kept_blocks() ||
+      data.max_sequence() <= candidates_.at(id).source_committed_sequence ||
+      store_.find_snapshot({id, kPreservedHeadId}) != nullptr) {
+    return;
+  }
+  const Status status =
+      store_.add_snapshot(id, {.id = kPreservedHeadId, .size = replica.get_stored().size});
+  if (!status.ok()) {
+    spdlog::warn("volume {}: cannot preserve the kept blocks: {}", format_volume_id(id),
+                 get_message(status));
+  }
+}
+
+// If neither a version nor a checksum tells whether a block is the one that the source has lost,
+// only an operator can. So it is kept for an export before an error marker replaces it.
+void CopyTarget::set_aside_intact_blocks(const Replica& replica, const pb::CopyData& data) {
+  const PairId id = replica.get_id();
+  Candidate& candidate = candidates_.at(id);
+  for (int i = 0; i < data.bad_blocks_size(); ++i) {
+    const std::uint64_t offset = data.bad_blocks(i);
+    const std::uint64_t index = offset / kChunkSize;
+    const bool is_written = (store_.get_written_blocks(id, index) &
+                             compute_block_mask(index, {offset, kBlockSize})) != 0;
+    // A former member is kept for a block that a cutover has carried, and usually repairs it.
+    const bool has_other_holder = !replica.get_record().has_kept_blocks() &&
+                                  i < data.origins_size() &&
+                                  is_from_earlier_pair(replica, decode_origin(data.origins(i)));
+    if (candidate.outdated_offsets.erase(offset) != 0 || !is_written || has_other_holder ||
+        find_block_origin(store_, id, offset) || is_own_block_kept(replica, data, i) ||
+        replica.is_evictable_standby() || !replicas_.reuses_kept_copies() ||
+        std::exchange(candidate.has_tried_setting_aside, true)) {
+      continue;
+    }
+    if (const Status status = replicas_.set_replica_aside(replica); !status.ok()) {
+      spdlog::error("volume {}: an error marker replaces the block at offset {}: {}",
+                    format_volume_id(id), offset, get_message(status));
+    }
+  }
+}
+
+bool CopyTarget::is_own_block_kept(const Replica& replica, const pb::CopyData& data,
+                                   int bad_block_index) const {
+  return !data.clears_chunk() && bad_block_index < data.origins_size() &&
+         keeps_own_block(store_, replica, candidates_.at(replica.get_id()).source,
+                         data.bad_blocks(bad_block_index),
+                         decode_origin(data.origins(bad_block_index)));
+}
+
 // A copy that stopped after clearing a chunk would have destroyed blocks that a member may lack. So
 // only the blocks that the source has left out are zeroed, with the chunk's last piece.
 void CopyTarget::defer_clearing(PairId id, pb::CopyData& data, ByteRange range) {
@@ -250,8 +330,14 @@ bool CopyTarget::make_room_for_install(PairId id, ByteRange range) {
   SnapshotIndex& index = replicas_.get_snapshots();
   while (!replicas_.make_room_for_write(replica, range)) {
     if (replicas_.is_awaiting_space()) return false;
-    if (replica.has_needed_snapshots() && !replica.is_member()) {
-      // As a former member, it learns when the members have fetched them.
+    const bool has_preserved_head = store_.find_snapshot({id, kPreservedHeadId}) != nullptr;
+    // Writers wait for that space only if the pair is known to have had bad blocks.
+    if (has_preserved_head && !replica.get_record().may_hold_missing_blocks()) {
+      store_.delete_snapshot({id, kPreservedHeadId});
+      continue;
+    }
+    if (has_preserved_head || (replica.has_needed_snapshots() && !replica.is_member())) {
+      // As a former member, it learns when the members no longer need them.
       replicas_.evict_candidate(id);
       return false;
     }
@@ -279,9 +365,7 @@ void CopyTarget::install_payload(const Replica& replica, const pb::CopyData& dat
   };
   for (int i = 0; i < data.bad_blocks_size(); ++i) {
     const std::uint64_t offset = data.bad_blocks(i);
-    if (data.clears_chunk() || i >= data.origins_size() ||
-        !keeps_own_block(store_, replica, candidates_.at(id).source, offset,
-                         decode_origin(data.origins(i)))) {
+    if (!is_own_block_kept(replica, data, i)) {
       bad_blocks.push_back(offset);
       continue;
     }
@@ -378,6 +462,7 @@ void CopyTarget::handle_inbound_closed(NodeId node_id) {
 }
 
 void CopyTarget::update_replica(PairId id) {
+  replicas_.release_set_aside_blocks(id);
   const Replica* replica = replicas_.find_replica(id);
   const bool needs_polls = (replica != nullptr && replica->is_copy_target()) ||
                            replicas_.get_set_aside_copies().find_copy(id) != nullptr;

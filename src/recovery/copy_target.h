@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "common/callback_scope.h"
@@ -44,10 +45,16 @@ class CopyTarget {
     bool is_out_of_space = false;      // For the chunks that it shares with clones.
     std::uint64_t uncleared_mask = 0;  // Of the chunk in progress. See defer_clearing().
     bool is_source_of_level1 = false;
+    Sequence source_committed_sequence;
+    // The blocks that a checksum has shown to differ from those that the source has lost.
+    std::set<std::uint64_t> outdated_offsets;
+    bool has_tried_setting_aside = false;
     std::shared_ptr<DirtyChunkLister> lister;  // Of the latest list.
     Time idle_since;  // The last message or probe of a running copy, or its end.
   };
 
+  // From the source of a copy, which pays for the reply and waits for it.
+  void handle_block_query(NodeId sender, const pb::PeerMessage& message);
   void apply_message(CopyInbox::Entry& entry);
   void begin_copy(NodeId sender, const pb::PeerMessage& message);
   // Null unless the copy owns a candidate that is incomplete.
@@ -55,6 +62,10 @@ class CopyTarget {
   void start_chunk_list(const Replica& replica, std::uint64_t first_index);
   void continue_chunk_list(PairId id, bool is_first_list);
   bool install_data(Replica& replica, CopyInbox::Entry& entry);
+  void preserve_head(const Replica& replica, const pb::CopyData& data);
+  void set_aside_intact_blocks(const Replica& replica, const pb::CopyData& data);
+  [[nodiscard]] bool is_own_block_kept(const Replica& replica, const pb::CopyData& data,
+                                       int bad_block_index) const;
   [[nodiscard]] Sequence choose_version(PairId id, const pb::CopyData& data) const;
   void defer_clearing(PairId id, pb::CopyData& data, ByteRange range);
   bool clear_following_chunks(const Replica& replica, const pb::CopyData& data, Sequence version);

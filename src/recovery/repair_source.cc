@@ -12,13 +12,18 @@ const pb::FetchBlock& get_block_request(const pb::PeerMessage& message) {
   return message.has_fetch_block() ? message.fetch_block() : message.fetch_former_block();
 }
 
-// How the replica's block relates to the one that `message` asks for.
+// How the replica's block relates to the one that `message` asks for. `snapshot_id` is 0 for the
+// head, or kPreservedHeadId.
 BlockMatch match_request(const Store& store, ReplicaTable& replicas, NodeId sender,
-                         const pb::PeerMessage& message) {
+                         const pb::PeerMessage& message, SnapshotId snapshot_id = SnapshotId()) {
   const Replica* replica = replicas.find_replica(PairId(message.volume_id()));
   const pb::FetchBlock& request = get_block_request(message);
   const ByteRange range{request.offset(), kBlockSize};
   if (replica == nullptr || !replica->contains(range)) return BlockMatch::kNone;
+  if (snapshot_id != 0 && (!replica->is_former_member() ||
+                           store.find_snapshot({replica->get_id(), snapshot_id}) == nullptr)) {
+    return BlockMatch::kNone;
+  }
   if (message.has_fetch_block()) {
     // A later write reaches the requester by itself, with its sequence number.
     const bool is_current = replica->has_peer(sender) && replicas.has_no_known_loss(*replica) &&
@@ -34,8 +39,9 @@ BlockMatch match_request(const Store& store, ReplicaTable& replicas, NodeId send
                                   : replica->get_history();
   const BlockOrigin origin{Epoch(request.epoch()), Sequence(request.committed_sequence()),
                            request.has_uncommitted_write()};
-  return replica->is_former_member() && replica->get_record().is_partial()
-             ? match_kept_block(store, *replica, sender, history, request.offset(), origin)
+  return replica->is_former_member() && (replica->get_record().is_partial() || snapshot_id != 0)
+             ? match_kept_block(store, *replica, sender, history, request.offset(), origin,
+                                snapshot_id)
              : match_block(*replica, history, request.offset(), origin);
 }
 
@@ -52,11 +58,11 @@ void read_block(Store& store, const ReplicaTable& replicas, PairId id, std::uint
                 absl::AnyInvocable<void(ReadResult)> completion) {
   const ByteRange range{offset, kBlockSize};
   store.read(id, range,
-             [&store, store_ids = list_set_aside_ids(replicas, id), range,
+             [&store, images = list_kept_images(store, replicas, id), range,
               completion = std::move(completion)](ReadResult content) mutable {
                if (content.bad_blocks.empty()) return completion(std::move(content));
                const std::uint32_t lost_checksum = content.lost_checksums.front();
-               find_lost_content(store, std::move(store_ids), range, lost_checksum,
+               find_lost_content(store, std::move(images), range, lost_checksum,
                                  [content = std::move(content),
                                   completion = std::move(completion)](Buffer data) mutable {
                                    completion(data.empty() ? std::move(content)
@@ -114,6 +120,10 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
   reply.message.mutable_fetched_block()->set_offset(offset);
   if (match_request(store_, replicas_, sender, message) == BlockMatch::kNone &&
       !may_hold_lost_content(replicas_, message)) {
+    if (message.has_fetch_former_block() &&
+        !list_kept_images(store_, replicas_, PairId(message.volume_id())).empty()) {
+      return search_preserved_head(message, std::move(reply));
+    }
     return reply.relay ? reply.relay->send(reply.message) : inbound_.send(sender, reply.message);
   }
   const bool was_marked =
@@ -142,26 +152,73 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
       replicas_.record_supplied_block(*replicas_.find_replica(PairId(message.volume_id())));
     }
     if (block.outcome() == pb::FetchedBlock::FOUND) reply.payload = std::move(content.data);
-    store_.flush([this, reply = std::move(reply)]() mutable {
-      if (reply.relay) return reply.relay->send(reply.message, std::move(reply.payload));
-      reply.queued_at = runtime_.get_time();
-      replies_.push_back(std::move(reply));
-      send_replies();
-    });
+    search_preserved_head(message, std::move(reply));
   };
   read_block(store_, replicas_, PairId(message.volume_id()), offset, std::move(queue_block));
 }
 
-void RepairSource::handle_block_query(NodeId sender, const pb::PeerMessage& message) {
-  const PairId id(message.volume_id());
-  const ByteRange range{message.block_query().offset(), kBlockSize};
-  pb::PeerMessage reply = make_peer_message(id, message.exchange_id());
-  reply.set_block_reply(true);
-  std::vector<PairId> store_ids = list_set_aside_ids(replicas_, id);
-  if (replicas_.find_replica(id) != nullptr) store_ids.insert(store_ids.begin(), id);
+void RepairSource::search_preserved_head(const pb::PeerMessage& request, Reply reply) {
+  if (request.has_fetch_block() || reply.has_exact_block()) return queue_reply(std::move(reply));
+  const ImageId image(PairId(request.volume_id()), kPreservedHeadId);
+  if (match_request(store_, replicas_, reply.receiver, request, image.snapshot_id) ==
+      BlockMatch::kNone) {
+    return search_kept_images(request, std::move(reply));
+  }
+  store_.read(
+      image, {request.fetch_former_block().offset(), kBlockSize},
+      [this, request, image, reply = std::move(reply)](ReadResult content) mutable {
+        const BlockMatch match =
+            match_request(store_, replicas_, reply.receiver, request, image.snapshot_id);
+        if (match != BlockMatch::kNone && content.bad_blocks.empty()) {
+          Replica& replica = *replicas_.find_replica(image.pair_id);
+          const pb::FetchBlock& fetch = request.fetch_former_block();
+          const bool is_removed = is_removed_from_pair(
+              store_.get_node_id(), Epoch(replica.get_record().kept_blocks().cutover_epoch()),
+              fetch.history(), Epoch(fetch.epoch()));
+          reply.set_found_block(std::move(content.data), match, /*needs_write=*/!is_removed);
+          replicas_.record_supplied_block(replica);
+        }
+        search_kept_images(request, std::move(reply));
+      });
+}
+
+void RepairSource::search_kept_images(const pb::PeerMessage& request, Reply reply) {
+  const PairId id(request.volume_id());
+  const pb::FetchBlock& fetch = request.fetch_former_block();
+  if (fetch.lost_checksum() == 0 || reply.has_exact_block()) return queue_reply(std::move(reply));
   find_lost_content(
-      store_, std::move(store_ids), range, message.block_query().lost_checksum(),
-      [this, sender, reply](Buffer data) { inbound_.send(sender, reply, std::move(data)); });
+      store_, list_kept_images(store_, replicas_, id), {fetch.offset(), kBlockSize},
+      fetch.lost_checksum(), [this, id, reply = std::move(reply)](Buffer data) mutable {
+        if (!data.empty()) {
+          reply.set_found_block(std::move(data), BlockMatch::kNone, /*needs_write=*/true);
+          Replica* replica = replicas_.find_replica(id);
+          if (replica != nullptr && replica->is_former_member())
+            replicas_.record_supplied_block(*replica);
+        }
+        queue_reply(std::move(reply));
+      });
+}
+
+bool RepairSource::Reply::has_exact_block() const {
+  return !payload.empty() && message.fetched_block().is_exact();
+}
+
+void RepairSource::Reply::set_found_block(Buffer data, BlockMatch match, bool needs_write) {
+  pb::FetchedBlock& block = *message.mutable_fetched_block();
+  block.set_outcome(pb::FetchedBlock::FOUND);
+  block.set_is_exact(match == BlockMatch::kExact);
+  block.set_needs_write(needs_write);
+  block.clear_earlier_origin();
+  payload = std::move(data);
+}
+
+void RepairSource::queue_reply(Reply reply) {
+  store_.flush([this, reply = std::move(reply)]() mutable {
+    if (reply.relay) return reply.relay->send(reply.message, std::move(reply.payload));
+    reply.queued_at = runtime_.get_time();
+    replies_.push_back(std::move(reply));
+    send_replies();
+  });
 }
 
 // The newest reply goes first, because its requester is the likeliest to be still waiting.

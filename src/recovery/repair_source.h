@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "recovery/bad_blocks.h"
 #include "recovery/pacer.h"
 #include "replication/replica_table.h"
 #include "transport/inbound_peers.h"
@@ -24,8 +25,6 @@ class RepairSource {
   // The reply takes the same `relay`, which paces its own bytes.
   void handle_request(NodeId sender, const pb::PeerMessage& message,
                       std::shared_ptr<PeerChannel> relay = nullptr);
-  // From the source of a copy, which pays for the reply and waits for it.
-  void handle_block_query(NodeId sender, const pb::PeerMessage& message);
 
  private:
   struct Reply {
@@ -34,8 +33,16 @@ class RepairSource {
     Time queued_at;
     pb::PeerMessage message;
     Buffer payload;
+
+    [[nodiscard]] bool has_exact_block() const;
+    void set_found_block(Buffer data, BlockMatch match, bool needs_write);
   };
 
+  // Each improves a reply that has no exact block, and passes it to the next. The first goes by
+  // versions, and the second by the lost checksum.
+  void search_preserved_head(const pb::PeerMessage& request, Reply reply);
+  void search_kept_images(const pb::PeerMessage& request, Reply reply);
+  void queue_reply(Reply reply);
   void send_replies();
 
   Runtime& runtime_;

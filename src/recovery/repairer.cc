@@ -116,8 +116,8 @@ void Repairer::confirm_bad_block(const BlockAddress& address, ReadResult content
     repair.lost_checksum = content.lost_checksums.front();
   }
   mark_bad_block(store_, replicas_, *replica, offset);
-  find_lost_content(store_, list_set_aside_ids(replicas_, id), repair.range, repair.lost_checksum,
-                    repair.scope.wrap([this, &repair](Buffer data) {
+  find_lost_content(store_, list_kept_images(store_, replicas_, id), repair.range,
+                    repair.lost_checksum, repair.scope.wrap([this, &repair](Buffer data) {
                       if (!data.empty()) repair.exact_block = std::move(data);
                       repair.is_confirmed = true;
                       request_timer_.start(Duration::zero(), [this] { send_requests(); });

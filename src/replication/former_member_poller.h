@@ -9,6 +9,7 @@
 namespace bulkhead {
 
 // Asks the members what they hold, for each former member on this node, until it is deleted.
+// That also tells them where to ask for a bad block, so a copy that is set aside does the same.
 class FormerMemberPoller {
  public:
   // `query_config` asks the controller for a volume's present config.
@@ -29,6 +30,8 @@ class FormerMemberPoller {
     Timer timer;
   };
 
+  // Null unless this node has a former member, or is no member and has a copy that is set aside.
+  [[nodiscard]] const pb::VolumeConfig* find_polled_config(PairId id) const;
   void restart_poll(PairId id, Poll& poll);
   void send_requests(PairId id, Poll& poll);
 

@@ -72,6 +72,7 @@ Status ReplicaTable::load_replicas() {
     replica.durable_version_ = replica.get_config().version();
     replica.has_proof_ = false;
     replica.is_checked_ = is_bug_injected("skip_startup_check");
+    delete_unneeded_preserved_head(replica);
     recover_snapshot_record(replica);
     resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
@@ -124,6 +125,7 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
     return spdlog::error("ignoring a config: {}", get_message(status));
   }
   if (config.is_deleted()) purge_set_aside_copies(id);
+  if (set_aside_copies_.update_config(config)) notify_change(id);
   Replica* replica = find_replica(id);
   if (replica == nullptr) {
     if (source != ConfigSource::kController) return;
@@ -395,12 +397,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   if (Replica* held = find_replica(id); held != nullptr && held->is_former_member() &&
                                         !is_standby &&
                                         names_member(held->get_config(), source_id)) {
-    const bool is_primary = held->get_config().primary().node_id() == source_id;
-    const Cause cause = is_primary ? Cause::kCopyFromPrimary : Cause::kCopyFromMirror;
-    if (!try_release_head(*held, cause) && !try_delete_replica(*held, cause) &&
-        accepts_remirror(begin)) {
-      BULKHEAD_RETURN_IF_ERROR(reuse_former_member(*held, source_id, begin, cause));
-    }
+    BULKHEAD_RETURN_IF_ERROR(prepare_former_member(*held, source_id, begin));
   }
   Replica* replica = find_replica(id);
   if (missing_replicas_.contains(id) ||
@@ -679,6 +676,7 @@ void ReplicaTable::retry_allocations() {
 void ReplicaTable::save_record(Replica& replica) {
   index_standby(replica);
   store_.set_replica_metadata(replica.get_id(), encode_record(replica.get_record()));
+  delete_unneeded_preserved_head(replica);
   notify_change(replica.get_id());
   if (replica.get_durable_version() == replica.get_config().version()) return;
   store_.flush(replica.get_scope().wrap(

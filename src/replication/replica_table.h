@@ -115,6 +115,10 @@ class ReplicaTable {
   // On an operator's order. Deletes the data of a former member, of a stale member, or of a copy
   // that is set aside.
   void discard_kept_copy(PairId id);
+  // Clones its data, see SetAsideCopies. Fails with kResourceExhausted.
+  Status set_replica_aside(const Replica& replica);
+  // Deletes what a candidate has set aside, once this node's member has every block again.
+  void release_set_aside_blocks(PairId id);
   // From feature level 3, a re-mirror may begin on a kept copy or a stale member.
   void enable_kept_copy_reuse() { reuses_kept_copies_ = true; }
   [[nodiscard]] bool reuses_kept_copies() const { return reuses_kept_copies_; }
@@ -196,12 +200,14 @@ class ReplicaTable {
   bool try_release_head(const Replica& former_member, DisposalFacts::Cause cause);
   [[nodiscard]] bool has_room_beside_snapshots(PairId id, const pb::CopyProgress& progress) const;
   [[nodiscard]] bool accepts_remirror(const pb::BeginCopy& begin) const;
+  // Turns a former member into a candidate or deletes it, unless it must be kept as it is.
+  Status prepare_former_member(Replica& replica, NodeId source_id, const pb::BeginCopy& begin);
   // Invalidates `replica`, unless it fails or decide_reuse() refuses.
   Status reuse_former_member(Replica& replica, NodeId source_id, const pb::BeginCopy& begin,
                              DisposalFacts::Cause cause);
   std::optional<pb::KeptBlocks> describe_kept_blocks(const Replica& former_member, NodeId source_id,
                                                      const pb::BeginCopy& begin);
-  Status set_replica_aside(const Replica& replica);
+  void delete_unneeded_preserved_head(const Replica& replica);
   Result<Replica*> prepare_stale_member(NodeId source_id, const pb::BeginCopy& begin);
   void clear_stale_member(Replica& replica);
   void purge_set_aside_copies(PairId id);

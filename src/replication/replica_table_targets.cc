@@ -39,6 +39,28 @@ bool ReplicaTable::accepts_remirror(const pb::BeginCopy& begin) const {
   return begin.has_remirror() && reuses_kept_copies_;
 }
 
+Status ReplicaTable::prepare_former_member(Replica& replica, NodeId source_id,
+                                           const pb::BeginCopy& begin) {
+  using Cause = DisposalFacts::Cause;
+  const PairId id = replica.get_id();
+  const std::uint64_t instance = replica.get_instance();
+  const bool is_primary = replica.get_config().primary().node_id() == source_id;
+  const Cause cause = is_primary ? Cause::kCopyFromPrimary : Cause::kCopyFromMirror;
+  // An uncommitted write removes the source's mark, so its release says nothing of that block on
+  // its peer.
+  if (accepts_remirror(begin) && begin.last_sequence() > begin.committed_sequence() &&
+      replica.can_supply_blocks()) {
+    reuse_former_member(replica, source_id, begin, cause).IgnoreError();
+    const Replica* current = find_replica(id);
+    if (current == nullptr || current->get_instance() != instance) return {};
+  }
+  if (try_release_head(replica, cause) || try_delete_replica(replica, cause) ||
+      !accepts_remirror(begin)) {
+    return {};
+  }
+  return reuse_former_member(replica, source_id, begin, cause);
+}
+
 Status ReplicaTable::reuse_former_member(Replica& replica, NodeId source_id,
                                          const pb::BeginCopy& begin, DisposalFacts::Cause cause) {
   const DisposalFacts facts = replica.collect_disposal_facts(cause);
@@ -59,11 +81,29 @@ Status ReplicaTable::reuse_former_member(Replica& replica, NodeId source_id,
   const bool has_needed_snapshots = !do_members_hold_snapshots(facts);
   if (has_needed_snapshots && !has_room_beside_snapshots(id, progress))
     return absl::ResourceExhaustedError("no space for a copy beside the kept snapshots");
+  const bool may_hold_missing_blocks =
+      facts.may_hold_missing_blocks || begin.remirror().has_bad_blocks();
+  if (facts.may_hold_missing_blocks && store_.find_snapshot({id, kPreservedHeadId}) != nullptr &&
+      !make_room(kChunkSize, id)) {
+    return absl::ResourceExhaustedError("no space for a copy beside the kept blocks");
+  }
   spdlog::warn("volume {}: a re-mirror begins on this former member, which keeps its blocks",
                format_volume_id(id));
   const std::optional<pb::KeptBlocks> blocks = describe_kept_blocks(replica, source_id, begin);
   convert_to_candidate(replica, std::move(progress), has_needed_snapshots, blocks);
+  if (blocks && may_hold_missing_blocks) {
+    Replica& candidate = *find_replica(id);
+    candidate.record_.set_may_hold_missing_blocks(true);
+    save_record(candidate);
+  }
   return {};
+}
+
+// KeptBlocks end once the copy is a member, or both members have released it.
+void ReplicaTable::delete_unneeded_preserved_head(const Replica& replica) {
+  const ImageId image(replica.get_id(), kPreservedHeadId);
+  if (!replica.get_record().has_kept_blocks() && store_.find_snapshot(image) != nullptr)
+    store_.delete_snapshot(image);
 }
 
 // A candidate has no list of uncommitted writes, so marks take its place.
@@ -105,6 +145,16 @@ Status ReplicaTable::set_replica_aside(const Replica& replica) {
   }
   notify_change(replica.get_id());
   return {};
+}
+
+void ReplicaTable::release_set_aside_blocks(PairId id) {
+  const Replica* replica = find_replica(id);
+  if (replica == nullptr || !replica->is_paired() || replica->get_bad_block_count() > 0 ||
+      replica->needs_former_members() || !set_aside_copies_.delete_block_copies(id)) {
+    return;
+  }
+  notify_change(id);
+  schedule_allocations();
 }
 
 Result<Replica*> ReplicaTable::prepare_stale_member(NodeId source_id, const pb::BeginCopy& begin) {

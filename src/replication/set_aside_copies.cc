@@ -25,7 +25,8 @@ bool SetAsideCopies::load_replica(PairId store_id, const pb::ReplicaRecord& reco
     store_.delete_snapshot({store_id, kClonedHeadId});
   if (!record.is_set_aside()) return false;
   const Sequence last_sequence(record.kept_blocks().last_sequence());
-  copies_.emplace(PairId(record.config().volume_id()), Copy{store_id, record, last_sequence});
+  copies_.emplace(PairId(record.config().volume_id()),
+                  Copy{store_id, record, last_sequence, record.config()});
   return true;
 }
 
@@ -66,6 +67,32 @@ Status SetAsideCopies::add_copy(const Replica& replica) {
                format_volume_id(id), stored.last_sequence);
   load_replica(store_id, record);
   return {};
+}
+
+bool SetAsideCopies::update_config(const pb::VolumeConfig& config) {
+  bool is_changed = false;
+  const auto [first, last] = copies_.equal_range(PairId(config.volume_id()));
+  for (auto entry = first; entry != last; ++entry) {
+    pb::VolumeConfig& latest = entry->second.latest_config;
+    // The controller repeats a version when a member's address has changed.
+    if (config.version() < latest.version()) continue;
+    is_changed |= config.version() > latest.version();
+    latest = config;
+  }
+  return is_changed;
+}
+
+bool SetAsideCopies::delete_block_copies(PairId id) {
+  const std::size_t old_count = copies_.size();
+  for (auto [entry, last] = copies_.equal_range(id); entry != last;) {
+    if (entry->second.last_sequence != 0) {
+      ++entry;
+      continue;
+    }
+    store_.delete_replica(entry->second.store_id);
+    entry = copies_.erase(entry);
+  }
+  return copies_.size() < old_count;
 }
 
 void SetAsideCopies::delete_copy(PairId id) {

@@ -9,7 +9,7 @@
 namespace bulkhead {
 
 // The data of kept copies whose node has become the target of a re-mirror. Each is a clone in the
-// store under a random id. No service reads or changes it, and only an operator or the volume's
+// store under a random id. Nothing changes it, and only an operator or the volume's
 // tombstone deletes it ("Copies that are set aside" in docs/former-members.md).
 class SetAsideCopies {
  public:
@@ -17,6 +17,7 @@ class SetAsideCopies {
     PairId store_id;
     pb::ReplicaRecord record;
     Sequence last_sequence;
+    pb::VolumeConfig latest_config;  // Only in memory. It names the members that may need blocks.
 
     [[nodiscard]] bool has_other_history() const {
       return record.history().history_id() != record.config().history_id();
@@ -32,6 +33,10 @@ class SetAsideCopies {
   // The free bytes that add_copy() and a new replica in the place of `replica` need.
   [[nodiscard]] std::uint64_t compute_needed_bytes(const Replica& replica) const;
   Status add_copy(const Replica& replica);
+  // Returns whether it has changed a copy's `latest_config`.
+  bool update_config(const pb::VolumeConfig& config);
+  // Deletes the pair's copies that have no writes of their own, and returns whether there were any.
+  bool delete_block_copies(PairId id);
   // Deletes the one that find_copy() returns.
   void delete_copy(PairId id);
 

@@ -9,6 +9,7 @@ namespace bulkhead {
 
 void SnapshotIndex::load_pair(PairId id, std::uint64_t origin_cut_id) {
   for (const StoredSnapshot& stored : store_.list_snapshots(id)) {
+    if (stored.id == kPreservedHeadId) continue;
     pb::HeldSnapshot snapshot;
     BULKHEAD_CHECK(snapshot.ParseFromString(stored.metadata) && snapshot.snapshot_id() == stored.id,
                    "pair {:016x}: the metadata of snapshot {} is malformed", id, stored.id);

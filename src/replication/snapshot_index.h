@@ -10,6 +10,10 @@
 
 namespace bulkhead {
 
+// The head of a copy with KeptBlocks, from before it received a write that its source had not
+// committed. It is no snapshot of the volume, so SnapshotIndex does not list it.
+inline constexpr SnapshotId kPreservedHeadId(std::uint64_t{kOriginSnapshotId} - 2);
+
 // A node's snapshots and origins, by pair and by cut. Every change of them goes through it.
 class SnapshotIndex {
  public:

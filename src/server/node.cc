@@ -300,7 +300,6 @@ void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message
   if (message.has_fetch_block() || message.has_fetch_former_block()) {
     return repair_source_.handle_request(sender, message);
   }
-  if (message.has_block_query()) return repair_source_.handle_block_query(sender, message);
   if (message.has_cut_request()) return snapshot_source_.handle_request(sender, message);
   copy_target_.handle_message(sender, message, std::move(payload));
 }

@@ -1,10 +1,14 @@
 """The only possible target of a re-mirror keeps a copy of the volume, or is its stale member."""
 
+import http.server
 import json
 import mmap
+import ssl
+import threading
 
 from harness import KIB, MIB, connect_nbd, generate_data, poll_command, read_range, wait_until
 from harness import write_range
+from harness.cli import Cli
 from harness.known_issue import repeat_for
 from harness.metrics import read_metrics
 from harness.placement import disable_optional_copies
@@ -98,14 +102,23 @@ def test_copy_of_another_history_is_set_aside_for_a_re_mirror(start_cluster, tmp
         return [copy["server"] for copy in copies if copy["is_set_aside"]]
 
     wait_until(lambda: list_set_aside_servers() == [target], "the copy is listed", 60)
+    (copy,) = [copy for copy in cluster.cli.run("volume", "explain", "a/db")["kept_copies"]
+               if copy["is_set_aside"]]
     assert read_metrics(cluster, target)['server_kept_copies{reason="other_history"}'] == 1
     cluster.stop_processes(target)
     cluster.cli.run("volume", "export", volume["id"], "--set-aside", "--disk",
                     get_disk_path(cluster, target), "--output", tmp_path / "image")
     assert (tmp_path / "image").read_bytes() == NEW_BLOCK.ljust(MIB, b"\0")
+    result = cluster.cli.try_run("volume", "export", volume["id"], "--disk",
+                                 get_disk_path(cluster, target), "--output", tmp_path / "member")
+    assert result.returncode == 0
+    assert (tmp_path / "member").read_bytes() == (OLD_BLOCK + NEW_BLOCK).ljust(MIB, b"\0")
+    options = f"--epoch {copy['member_epoch']} --last-sequence {copy['last_sequence']}"
+    assert f"another copy of the volume; export it with {options}\n" in result.stderr
 
     cluster.start_processes(target)
-    discard = ("volume", "discard-copy", "a/db", "--from", target, "--accept-data-loss")
+    discard = ("volume", "discard-copy", "a/db", "--from", target, "--accept-data-loss",
+               *options.split())
     wait_until(lambda: cluster.cli.try_run(*discard).returncode == 0, "the copy is discarded", 60)
     assert target not in list_kept_copies(cluster)
     assert read_range(handle, 2 * BLOCK_SIZE) == OLD_BLOCK + NEW_BLOCK
@@ -138,6 +151,52 @@ def test_kept_copy_beside_a_member_on_another_shard_is_exported(start_cluster, t
     assert cluster.cli.try_run(*discard, "1000").returncode != 0
     wait_until(lambda: cluster.cli.try_run(*discard, str(copy["last_sequence"])).returncode == 0,
                "the copy is discarded", 60)
+
+
+def test_one_of_several_copies_on_a_server_must_be_selected(shared_cluster, tmp_path):
+    """A stand-in for the API lists a copy on each of three shards."""
+    copies = [{"server": "s", "segment": 0, "is_up": True, "reason": "later_writes",
+               "member_epoch": epoch, "last_sequence": sequence}
+              for epoch, sequence in ((5, 9), (3, 7), (2, 7))]
+    volume = {"id": "vol-a-0-0000000000000100", "zone": "a", "name": "db", "revision": None,
+              "segments": [{"epoch": 6}]}
+    selectors = []
+
+    class KeptCopiesHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = json.dumps({**volume, "volume": volume, "kept_copies": copies}).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def do_POST(self):
+            selectors.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+            self.do_GET()
+
+    api = shared_cluster.get_process("api-1")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(
+        api.config_path.with_name("certificate.pem"), api.config_path.with_name("key.pem"))
+    with http.server.ThreadingHTTPServer((api.host, 0), KeptCopiesHandler) as listener:
+        listener.socket = context.wrap_socket(listener.socket, server_side=True)
+        threading.Thread(target=listener.serve_forever, daemon=True).start()
+        config_path = tmp_path / "client.toml"
+        config_path.touch(mode=0o600)
+        config_path.write_text(f'api = ["{api.host}:{listener.server_port}"]\n'
+                               f'ca = "{api.config_path.with_name("ca.pem")}"\ntoken = "t"\n')
+        cli = Cli(config_path)
+        for action in ("promote", "discard-copy"):
+            command = ("volume", action, volume["id"], "--from", "s", "--accept-data-loss")
+            assert "keeps 3 copies" in cli.run_failing(*command)
+            assert "--epoch 2 --last-sequence 7 or --epoch 3 --last-sequence 7" in cli.run_failing(
+                *command, "--last-sequence", 7)
+            assert "no kept copy" in cli.run_failing(*command, "--epoch", 4)
+            assert not selectors
+            cli.run(*command, "--epoch", 2)
+            assert selectors.pop() == {
+                "server": "s", "segment": 0, "member_epoch": 2, "last_sequence": 7}
+        listener.shutdown()
 
 
 def test_kept_copy_without_space_beside_it_is_forecast_and_explained(start_cluster):

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "controller/etcd_keys.h"
 #include "protocol/error.h"
@@ -94,7 +93,6 @@ TEST_F(FeatureLevelTest, ChangeWaitsForBothMembersWhileServersStoreNoHints) {
   }
 }
 
-// A known issue: below feature level 3, servers store no summary of the snapshots.
 TEST_F(SnapshotZoneTest, DeletionOfASnapshotOutlivesEtcdAtLevel2) {
   get_node(NodeId(4)).description.set_supported_feature_level(2);
   std::vector<Etcd::Entry> entries = read_all_keys();
@@ -111,7 +109,7 @@ TEST_F(SnapshotZoneTest, DeletionOfASnapshotOutlivesEtcdAtLevel2) {
   reports_.clear();
   lose_etcd(backup);
   ASSERT_EQ(get_zone_status().feature_level(), 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_record(id).snapshots().entries().empty()), "entries");
+  EXPECT_TRUE(get_record(id).snapshots().entries().empty());
 }
 
 TEST_F(FeatureLevelTest, RestoreOfAnOlderBackupDoesNotLowerIt) {

@@ -68,9 +68,7 @@ TEST_F(KeptCopiesTest, RemovedMemberMayHoldACopyWhileItIsAwayOrReportsOne) {
   EXPECT_THAT(list_holder_ids(), testing::IsEmpty());
 }
 
-// A known issue: a read of a bad block waits only 10 minutes for a node that is not in this list.
-// The members' configs lack the list, as do the records of an earlier release.
-TEST_F(KeptCopiesTest, RebuildIsExpectedToForgetARemovedMemberThatIsAway) {
+TEST_F(KeptCopiesTest, NodeThatIsAwaySinceARebuildMayHoldACopy) {
   const std::vector<Etcd::Entry> backup = read_all_keys();
   crash_nodes({2});
   get_node(NodeId(1)).propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
@@ -80,7 +78,62 @@ TEST_F(KeptCopiesTest, RebuildIsExpectedToForgetARemovedMemberThatIsAway) {
   const pb::Volume volume = get_volume("v");
   ASSERT_EQ(volume.health(), pb::Volume::HEALTHY);
   ASSERT_EQ(volume.config().mirror().node_id(), 3);
+  EXPECT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(2)));
+  force_removal(NodeId(2));
+  EXPECT_THAT(list_holder_ids(), testing::IsEmpty());
+}
+
+// No cutover has recorded any of these nodes, as under an earlier release.
+TEST_F(KeptCopiesTest, AbsentNodeMayHoldACopyIfItIsNotUpgradedOrHasReportedOne) {
+  get_node(NodeId(1)).propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
+  keep_copy(NodeId(4), id_, 7);
+  crash_nodes({4});
+  EXPECT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(4)));
+  replace_leader();
+  world_.run_for(5s);
+  EXPECT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(4)));
+
+  ZoneState& zone = const_cast<ZoneState&>(get_leader().controller.get_term()->get_zone());
+  pb::NodeRecord& record = zone.nodes.get_node(NodeId(4)).record;
+  record.clear_has_nonmember_replicas();
+  EXPECT_THAT(list_holder_ids(), testing::IsEmpty());
+  record.mutable_description()->set_supported_feature_level(2);
+  EXPECT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(4)));
+}
+
+// A known issue: a read of a bad block waits only 10 minutes for a node that is not in this list.
+TEST_F(KeptCopiesTest, RebuildWithoutABackupIsExpectedToForgetARemovedMemberThatIsAway) {
+  crash_nodes({2});
+  get_node(NodeId(1)).propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
+  world_.run_for(1s);
+  lose_etcd({});
+  ASSERT_EQ(get_volume("v").config().mirror().node_id(), 3);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_holder_ids(), testing::Contains(NodeId(2))), "contains");
+}
+
+TEST_F(KeptCopiesTest, MemberEpochSelectsOneOfTwoCopiesWithTheSameLastSequence) {
+  FakeNode& second_shard = nodes_.emplace_back(world_, NodeId(5), "server-3");
+  second_shard.description.set_shard_index(1);
+  second_shard.description.mutable_member()->set_address("server-3:2");
+  second_shard.reconnect();
+  for (const std::uint64_t node_id : {3, 5}) {
+    get_node(NodeId(node_id)).kept_copies[id_].set_member_epoch(node_id);
+    keep_copy(NodeId(node_id), id_, 7);
+  }
+  const auto select_epoch = [](std::string request, int epoch) {
+    return request.insert(request.size() - 1, fmt::format(" member_epoch: {}", epoch));
+  };
+  EXPECT_THAT(get_message(call(kDiscard).status()), HasSubstr("member_epoch"));
+  EXPECT_EQ(get_code(select_epoch(kDiscard, 4)), StatusCode::kNotFound);
+  EXPECT_EQ(get_code(select_epoch(kDiscard, 5)), StatusCode::kOk);
+  EXPECT_TRUE(second_shard.kept_copies.empty());
+  ASSERT_EQ(get_node(NodeId(3)).kept_copies.size(), 1);
+
+  second_shard.kept_copies[id_].set_member_epoch(6);
+  keep_copy(NodeId(5), id_, 7);
+  crash_nodes({1, 2});
+  EXPECT_THAT(get_message(call(kPromote).status()), HasSubstr("member_epoch"));
+  EXPECT_EQ(call_for_volume(select_epoch(kPromote, 6)).config().primary().node_id(), 5);
 }
 
 TEST_F(KeptCopiesTest, PromotionStartsANewHistoryAndEndsTheAttachment) {

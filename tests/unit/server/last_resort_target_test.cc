@@ -163,35 +163,205 @@ TEST_F(LastResortTargetTest, InterruptedCopySuppliesItsBlockToTheOtherMember) {
   EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
 }
 
-// A known issue. Node 2 has an error marker for 'a', and never receives the write 'd'.
-TEST_F(LastResortTargetTest, UncommittedWriteOfALostSourceIsExpectedToReplaceAKeptBlock) {
-  kill_server(1);
-  corrupt_blocks(0, 'a');
-  remirror(0, 2);
-  ASSERT_TRUE(write_value(writer_, {kChunkSize, 2 * kChunkSize}, 'c'));
-  world.run_for(1s);
-  PendingWrite write;
-  strand_write([&] { write = start_write(writer_, kFirstBlock, 'd'); }, 0, 2);
-  world.run_for(100ms);
-  kill_server(2);
-  world.get_fabric().reset_connections(get_host(0));
-  world.get_fabric().heal();
-  start_server(1);
+// Node 1 is a former member with the only intact 'a'. Node 0 then stores a write or a trim of that
+// block, which node 2 never receives, and is lost while it copies to node 1.
+class UncommittedOverwriteTest : public LastResortTargetTest {
+ protected:
+  // Node 2 has an error marker for 'a'.
+  void lose_block_before_cutover() {
+    kill_server(1);
+    corrupt_blocks(0, 'a');
+    remirror(0, 2);
+    write_other_chunks();
+  }
+  // Both members have the checksum of 'a', and a mark from their own pair.
+  void lose_block_after_cutover() {
+    kill_server(1);
+    remirror(0, 2);
+    write_other_chunks();
+    world.run_for(10s);
+    for (const std::size_t index : {0, 2}) corrupt_blocks(index, 'a');
+    ASSERT_EQ(read_value(writer_, kFirstBlock), std::nullopt);
+  }
+  void write_other_chunks() {
+    ASSERT_TRUE(write_value(writer_, {kChunkSize, 2 * kChunkSize}, 'c'));
+    world.run_for(1s);
+  }
+  void strand_on_primary(absl::FunctionRef<void()> start) {
+    strand_write(start, 0, 2);
+    world.run_for(100ms);
+    ASSERT_NE(find_replica(0)->find_uncommitted_write(kFirstBlock), 0);
+    kill_server(2);
+    world.get_fabric().reset_connections(get_host(0));
+    world.get_fabric().heal();
+    start_server(1);
+  }
+  void strand_overwrite() {
+    strand_on_primary([&] { start_write(writer_, kFirstBlock, 'd'); });
+  }
+  std::optional<char> read_after_loss_of_source() {
+    get_client_process(0).crash();
+    kill_server(0);
+    start_server(2);
+    commit_epoch(2, 0, {});
+    force_new_attachment({});
+    world.run_for(1s);
+    publish_config({1, 2});
+    remove_peer(2);
+    world.run_for(30s);
+    proposals.clear();
+    remirror(2, 3);
+    return read_value(open_client(), kFirstBlock);
+  }
+  // Leaves no space on node 1 for a chunk beside its replica.
+  void fill_target() {
+    world.run_for(1s);
+    Store& store = *servers[1].shard->get_store();
+    ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes(), "").ok());
+  }
+  bool has_preserved_head() {
+    return servers[1].shard->get_store()->find_snapshot({kVolumeId, kPreservedHeadId}) != nullptr;
+  }
+
+  static constexpr PairId kFillerId{8};
+};
+
+TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesAWriteOfALostSource) {
+  lose_block_before_cutover();
+  strand_overwrite();
   begin_slow_copy(0, 1);
-  ASSERT_FALSE(write->has_value());
-  get_client_process(0).crash();
-  kill_server(0);
-  start_server(2);
-  commit_epoch(2, 0, {});
-  force_new_attachment({});
-  world.run_for(1s);
-  publish_config({1, 2});
-  remove_peer(2);
-  world.run_for(30s);
-  remirror(2, 3);
-  const std::optional<char> value = read_value(open_client(), kFirstBlock);
-  ASSERT_TRUE(value.value_or('a') == 'a' || value == 'd');
+  kill_server(1);
+  start_server(1);
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+  EXPECT_FALSE(has_preserved_head());
+}
+
+TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesATrimOfALostSource) {
+  lose_block_before_cutover();
+  strand_on_primary([&] { writer_.write_zeros({0, kChunkSize}, [](const Status&) {}); });
+  begin_slow_copy(0, 1);
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesACompleteCopyWhoseCutoverIsNotCommitted) {
+  lose_block_before_cutover();
+  strand_overwrite();
+  world.run_for(2s);
+  proposals.clear();
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, KeptBlockIsFoundByItsChecksum) {
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'b'));
+  lose_block_after_cutover();
+  strand_overwrite();
+  begin_slow_copy(0, 1);
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, CutoverFreesThePreservedBlocks) {
+  lose_block_before_cutover();
+  strand_overwrite();
+  begin_slow_copy(0, 1);
+  ASSERT_TRUE(has_preserved_head());
+  remirror(0, 1);
+  EXPECT_FALSE(has_preserved_head());
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_value(writer_, kFirstBlock), 'd');
+}
+
+TEST_F(UncommittedOverwriteTest, FullTargetKeepsTheBlockIfThePairIsKnownToHaveHadBadBlocks) {
+  lose_block_before_cutover();
+  strand_overwrite();
+  fill_target();
+  config.set_retained_node_id(servers[1].member.node_id());
+  commit_epoch(0, 2, {0, 1});
+  config.clear_retained_node_id();
+  commit_epoch(0, 2, {0, 1});
+  world.run_for(2s);
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(5s);
+  ASSERT_EQ(servers[0].report.copies(0).state(), pb::CopyReport::TARGET_FULL);
+  EXPECT_TRUE(find_replica(1)->is_former_member());
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOfAPairWithoutKnownBadBlocks) {
+  kill_server(1);
+  remirror(0, 2);
+  strand_overwrite();
+  fill_target();
+  remirror(0, 1);
+  EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
+}
+
+// A known issue. The write has removed the source's mark, and node 1 has heard of none.
+TEST_F(UncommittedOverwriteTest, FullTargetIsExpectedToGiveUpABlockThatNobodyIsKnownToLack) {
+  lose_block_after_cutover();
+  strand_overwrite();
+  fill_target();
+  begin_slow_copy(0, 1);
+  const std::optional<char> value = read_after_loss_of_source();
+  ASSERT_EQ(value.value_or('a'), 'a');
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
+}
+
+// Node 2 is a cached copy with 'a'. The source has lost that block, written its neighbor and
+// restarted, so no version shows that the copy's block is current.
+class UnidentifiedBlockTest : public LastResortTargetTest {
+ protected:
+  void SetUp() override {
+    LastResortTargetTest::SetUp();
+    grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+    world.run_for(5s);
+    servers[0].grants.clear_copies();
+    world.run_for(2s);
+  }
+  void restart_source_after_write(ByteRange range) {
+    ASSERT_TRUE(write_value(writer_, range, 'n'));
+    world.run_for(10s);
+    kill_server(0);
+    start_server(0);
+    world.run_for(2s);
+    kill_server(1);
+  }
+  // An error marker stands for a block whose checksum identifies nothing.
+  void lose_block_and_checksum() {
+    restart_source_after_write(kSecondBlock);
+    servers[0].shard->get_store()->repair_blocks(kVolumeId, 0,
+                                                 {Buffer::allocate_zeroed(kBlockSize), {0}});
+  }
+};
+
+TEST_F(UnidentifiedBlockTest, IsSetAsideBeforeAnErrorMarkerReplacesIt) {
+  lose_block_and_checksum();
+  remirror(0, 2);
+  EXPECT_EQ(read_value(writer_, kSecondBlock), 'n');
+  world.run_for(60s);
+  EXPECT_EQ(read_set_aside_block(2), 'a');
+  ASSERT_TRUE(write_value(writer_, kFirstBlock, 'r'));
+  world.run_for(10s);
+  EXPECT_EQ(read_set_aside_block(2), std::nullopt);
+}
+
+TEST_F(UnidentifiedBlockTest, IsNotSetAsideIfTheChecksumShowsThatItIsOutdated) {
+  restart_source_after_write(kFirstBlock);
+  corrupt_blocks(0, 'n');
+  remirror(0, 2);
+  ASSERT_EQ(find_replica(2)->get_bad_block_count(), 1);
+  EXPECT_EQ(read_set_aside_block(2), std::nullopt);
+}
+
+// A known issue.
+TEST_F(UnidentifiedBlockTest, IsExpectedToBeReplacedWithoutSpaceToSetItAside) {
+  lose_block_and_checksum();
+  Store& store = *servers[2].shard->get_store();
+  ASSERT_TRUE(store.create_replica(PairId(8), store.get_free_bytes() - kVolumeSize, "").ok());
+  remirror(0, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_set_aside_block(2), 'a'), "read_set_aside_block");
 }
 
 // The restart of the source makes it send the whole chunk, in pieces.
@@ -316,6 +486,27 @@ TEST_F(LastResortTargetTest, CopyThatIsSetAsideSuppliesABlockToTheSource) {
   corrupt_blocks(0, 'z');
   remirror(0, 1);
   ASSERT_EQ(read_set_aside_block(1), 'b');
+  EXPECT_EQ(read_value(open_client(), kSecondBlock), 'z');
+}
+
+TEST_F(LastResortTargetTest, ServerWithOnlyACopyThatIsSetAsideSuppliesABlock) {
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'z'));
+  world.run_for(10s);
+  strand_write_on_mirror();
+  remirror(0, 2);
+  kill_server(2);
+  start_server(1);
+  remirror(0, 1);
+  kill_server(1);
+  remirror(0, 3);
+  start_server(1);
+  world.run_for(5s);
+  get_table(1).evict_candidate(kVolumeId);
+  ASSERT_EQ(find_replica(1), nullptr);
+  // The members forget their former members in a new epoch.
+  commit_epoch(3, 0, {0, 1, 3});
+  world.run_for(10s);
+  for (const std::size_t index : {0, 3}) corrupt_blocks(index, 'z');
   EXPECT_EQ(read_value(open_client(), kSecondBlock), 'z');
 }
 
