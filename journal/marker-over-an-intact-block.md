@@ -25,7 +25,7 @@ format differs for most data, but not for a block that ends in its own CRC32C, s
 
 The target therefore [sets its copy aside](former-member-blocks-remirror.md) before an error marker replaces a block that no checksum has ruled out, and an operator can export it.
 That costs the volume's size and its stored bytes and raises an alert. The first version kept the copy until `discard-copy`, which the simulator
-reported as leaked space in 4 of 500 seeds with scattered rot. It is now deleted once that server's member has no bad block, and none is made for a marker from an
+reported as leaked space in 4 of 500 seeds with scattered rot. It is now deleted once that server's member has no bad block, or once the old pair has rejoined and the copy has ended, which 2 of 700 seeds needed. None is made for a marker from an
 earlier pair, for which a former member is kept. `UnidentifiedBlockTest` covers it.
 
 **What remains.** The block is still overwritten below feature level 3, without that space, by such a marker, and on a standby that may be evicted at any time anyway. Refusing the copy instead

@@ -151,6 +151,8 @@ void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message,
   if (config.volume_id() == message.volume_id()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kPeer);
   }
+  if (message.has_sync_reply() && peer.is_paired() && !peer.has_markers())
+    replicas_.release_set_aside_blocks(PairId(message.volume_id()), /*is_released_by_member=*/true);
   Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
   if (replica != nullptr && replica->is_former_member() && message.has_sync_reply()) {
     return handle_member_report(*replica, sender, peer);

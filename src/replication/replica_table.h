@@ -117,8 +117,9 @@ class ReplicaTable {
   void discard_kept_copy(PairId id);
   // Clones its data, see SetAsideCopies. Fails with kResourceExhausted.
   Status set_replica_aside(const Replica& replica);
-  // Deletes what a candidate has set aside, once this node's member has every block again.
-  void release_set_aside_blocks(PairId id);
+  // Deletes what a candidate has set aside, once this node's member has every block again. After a
+  // copy that has ended otherwise, it takes a paired member that needs no former member.
+  void release_set_aside_blocks(PairId id, bool is_released_by_member = false);
   // From feature level 3, a re-mirror may begin on a kept copy or a stale member.
   void enable_kept_copy_reuse() { reuses_kept_copies_ = true; }
   [[nodiscard]] bool reuses_kept_copies() const { return reuses_kept_copies_; }

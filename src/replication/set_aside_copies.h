@@ -9,8 +9,8 @@
 namespace bulkhead {
 
 // The data of kept copies whose node has become the target of a re-mirror. Each is a clone in the
-// store under a random id. Nothing changes it, and only an operator or the volume's
-// tombstone deletes it ("Copies that are set aside" in docs/former-members.md).
+// store under a random id. Nothing changes it. One with writes of its own is deleted only by an
+// operator or the volume's tombstone ("Copies that are set aside" in docs/former-members.md).
 class SetAsideCopies {
  public:
   struct Copy {
