@@ -372,6 +372,7 @@ paths:
               properties:
                 server: {type: string}
                 last_sequence: {type: integer, description: "The kept copy's, as listed"}
+                member_epoch: {type: integer, description: Needed if two of the server's copies have that `last_sequence`}
                 segment: {type: integer, minimum: 0, default: 0}
       responses: {"200": *volume, default: *error}
   /v1/volumes/{volume_id}/discard-copy:

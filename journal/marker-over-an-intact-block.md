@@ -28,7 +28,7 @@ That costs the volume's size and its stored bytes and raises an alert. The first
 reported as leaked space in 4 of 500 seeds with scattered rot. It is now deleted once that server's member has no bad block, or once the old pair has rejoined and the copy has ended, which 2 of 700 seeds needed. None is made for a marker from an
 earlier pair, for which a former member is kept. `UnidentifiedBlockTest` covers it.
 
-**What remains.** The block is still overwritten below feature level 3, without that space, by such a marker, and on a standby that may be evicted at any time anyway. Refusing the copy instead
+**What remains.** The block is still overwritten below feature level 3, without that space, by such a marker, and on a standby. Refusing the copy instead
 would stop all writes of the volume for a block that may be outdated. And a lone member still does not return an intact block under a mark that was copied, for example
 one from an earlier pair. No fix is safe there: the mark tells the absent source that nobody has read the block, so the source may take a former member's unacknowledged write instead,
 and the lone member cannot reach it to take that promise back. The read waits for the next re-mirror and then succeeds

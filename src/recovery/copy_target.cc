@@ -272,7 +272,7 @@ void CopyTarget::set_aside_intact_blocks(const Replica& replica, const pb::CopyD
                                   is_from_earlier_pair(replica, decode_origin(data.origins(i)));
     if (candidate.outdated_offsets.erase(offset) != 0 || !is_written || has_other_holder ||
         find_block_origin(store_, id, offset) || is_own_block_kept(replica, data, i) ||
-        replica.is_evictable_standby() || !replicas_.reuses_kept_copies() ||
+        replica.get_record().is_standby() || !replicas_.reuses_kept_copies() ||
         std::exchange(candidate.has_tried_setting_aside, true)) {
       continue;
     }

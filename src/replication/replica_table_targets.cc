@@ -149,10 +149,11 @@ Status ReplicaTable::set_replica_aside(const Replica& replica) {
 
 void ReplicaTable::release_set_aside_blocks(PairId id, bool is_released_by_member) {
   const Replica* replica = find_replica(id);
-  const bool is_unneeded = replica == nullptr || replica->is_cached()
-                               ? is_released_by_member
-                               : replica->is_paired() && replica->get_bad_block_count() == 0 &&
-                                     !replica->needs_former_members();
+  const bool is_unneeded =
+      replica == nullptr || replica->is_cached() || replica->get_record().is_standby()
+          ? is_released_by_member
+          : replica->is_paired() && replica->get_bad_block_count() == 0 &&
+                !replica->needs_former_members();
   if (!is_unneeded || !set_aside_copies_.delete_block_copies(id)) return;
   notify_change(id);
   schedule_allocations();
