@@ -468,6 +468,12 @@ void CopyTarget::update_replica(PairId id) {
                            replicas_.get_set_aside_copies().find_copy(id) != nullptr;
   if (needs_polls && !reclaim_timer_.is_pending())
     reclaim_timer_.start(kReclaimInterval, [this] { reclaim_candidates(); });
+  // The source of an evicted candidate may be waiting for a reply, and would send nothing more.
+  if (const auto found = candidates_.find(id);
+      replica == nullptr && found != candidates_.end() && found->second.source != 0) {
+    send_failure(found->second.source, make_peer_message(id, found->second.copy_id),
+                 pb::COPY_INTERRUPTED);
+  }
   if (replica == nullptr || !replica->is_copy_target()) {
     // Delayed messages of peers may have created and promoted it after its deletion or removal.
     if (candidates_.erase(id) != 0 && replica != nullptr && !replica->has_controller_config()) {

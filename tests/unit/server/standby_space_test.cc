@@ -57,6 +57,17 @@ TEST_F(StandbySpaceTest, StaysInUnwrittenSpaceUntilAMemberWritesThere) {
   EXPECT_TRUE(write_value(volume_, {0, kBlockSize}, 'c'));
 }
 
+TEST_F(StandbySpaceTest, CopyBeginsAgainIfItsCandidateIsEvictedBeforeTheFirstReply) {
+  ASSERT_TRUE(write_value(volume_, {0, kMiB}, 'a'));
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(2) != nullptr; }, 5s));
+  get_replicas().evict_candidate(kVolumeId);
+  ASSERT_EQ(find_replica(2), nullptr);
+  world.run_for(5s);
+  ASSERT_NE(find_replica(2), nullptr);
+  EXPECT_EQ(get_store().get_stored_bytes(kVolumeId), kMiB);
+}
+
 TEST_F(StandbySpaceTest, SourceDoesNotSealUntilTheStandbyHasReservedItsSize) {
   complete_standby();
   add_other_member();
