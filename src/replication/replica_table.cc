@@ -379,6 +379,8 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   const bool is_evictable =
       is_standby && config.placement_rules().standby() != pb::PlacementRules::RESERVED;
   const Eviction eviction = is_evictable ? Eviction::kCaches : Eviction::kStandbys;
+  if (is_evictable && find_replica(id) == nullptr)
+    store_.request_cache_eviction(config.size_bytes());
   if (is_evictable && !make_room_for_standby())
     return absl::ResourceExhaustedError("no unused space for a standby");
   // A cutover that an unused copy has not heard of may have been its own. It was then a member, and
@@ -405,15 +407,16 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     return make_error(StatusCode::kFailedPrecondition, "this node holds volume {}",
                       format_volume_id(PairId(config.volume_id())));
   }
+  // A source of feature level 1 seals without beginning its standby again as a candidate.
+  const bool is_reserved = !is_evictable || !begin.has_last_sequence();
   if (replica == nullptr) {
     pb::ReplicaRecord record;
     *record.mutable_config() = config;
     record.set_is_candidate(true);
-    BULKHEAD_ASSIGN_OR_RETURN(created, create_replica(record, eviction));
+    BULKHEAD_ASSIGN_OR_RETURN(created, is_reserved ? create_replica(record, eviction)
+                                                   : create_unreserved_replica(record));
     replica = created;
   }
-  // A source of feature level 1 seals without beginning its standby again as a candidate.
-  const bool is_reserved = !is_evictable || !begin.has_last_sequence();
   if (is_reserved && !try_reserve_replica(id, eviction)) {
     return make_error(StatusCode::kResourceExhausted, "no space to reserve volume {}",
                       format_volume_id(id));
@@ -567,6 +570,28 @@ Result<Replica*> ReplicaTable::create_replica(pb::ReplicaRecord record, Eviction
   Replica& replica = index_replica(record);
   save_record(replica);
   resize_replica(replica, eviction);
+  return &replica;
+}
+
+// It starts small, because the pool would evict other shards' standbys to reserve its whole size.
+Result<Replica*> ReplicaTable::create_unreserved_replica(const pb::ReplicaRecord& record) {
+  const PairId id(record.config().volume_id());
+  const std::uint64_t size = record.config().size_bytes();
+  if (compute_unreserved_bytes() < size) {
+    return make_error(StatusCode::kResourceExhausted, "no space to reserve volume {} later",
+                      format_volume_id(id));
+  }
+  const std::uint64_t initial_size = std::min(size, get_provisioned_size(size, false));
+  Status status;
+  do {
+    status = store_.create_replica(id, initial_size, encode_record(record));
+  } while (absl::IsResourceExhausted(status) &&
+           evict_for_allocation(initial_size, Eviction::kCaches));
+  BULKHEAD_RETURN_IF_ERROR(status);
+  store_.set_replica_reserved(id, false).IgnoreError();
+  Replica& replica = index_replica(record);
+  save_record(replica);
+  resize_replica(replica, Eviction::kCaches);
   return &replica;
 }
 

@@ -172,6 +172,7 @@ class ReplicaTable {
   static bool is_incomplete_candidate(const Replica& replica);
   Replica& index_replica(const pb::ReplicaRecord& record);
   Result<Replica*> create_replica(pb::ReplicaRecord record, Eviction eviction);
+  Result<Replica*> create_unreserved_replica(const pb::ReplicaRecord& record);
   // Marks the record stale if it is a clone's first member, and the node lacks the origin.
   Status create_stored_replica(pb::ReplicaRecord& record);
   pb::SnapshotRefusal cut_snapshot(const Replica& replica, const pb::SnapshotRecord& record);

@@ -1,7 +1,10 @@
 """The standby modes of a volume, and the space that standbys use."""
 
+import time
+
 from harness import KIB, MIB, connect_nbd, generate_data, wait_until, write_range
 from harness.api import Api
+from harness.placement import disable_optional_copies, limit_placement
 
 
 def create_volume(cluster, name, size, standby_mode):
@@ -67,3 +70,31 @@ def test_standbys_use_unwritten_space_and_yield_it_to_writes(start_cluster):
         write_range(handle, data[20 * MIB:], 20 * MIB)
     wait_until(lambda: sum(list_standby_flags()) <= 3, "each server keeps at most one standby", 60)
     assert all(read_range(handle, len(data)) == data for handle in handles)
+
+
+def test_standbys_on_two_shards_of_a_full_disk_do_not_evict_each_other(start_cluster):
+    """The third server is 92% full. Its 20 MiB hold the data of both, but not one's whole size
+    beside the other's data."""
+    cluster = start_cluster(servers_per_zone=3, server_capacity="256MiB", shards=2)
+    disable_optional_copies(cluster)
+    for number, size in ((1, 118 * MIB), (2, 118 * MIB)):
+        with limit_placement(cluster, [f"a-server-{number}", "a-server-3"]):
+            create_volume(cluster, f"idle-{number}", size, "off")
+    data = generate_data(7 * MIB)
+    names = ["volume-1", "volume-2"]
+    with limit_placement(cluster, ["a-server-1", "a-server-2"]):
+        for name in names:
+            create_volume(cluster, name, 16 * MIB, "auto")
+    for name in ("idle-1", "idle-2"):
+        handle = connect_nbd(cluster.attach_volume(name))
+        for offset in range(0, 118 * MIB, 256 * KIB):
+            handle.pwrite(data[:4 * KIB], offset)
+    for name in names:
+        write_range(connect_nbd(cluster.attach_volume(name)), data)
+    cluster.cli.run("recovery", "configure", "--zone", "a", "--standby", "on",
+                    "--standby-threshold", "1MiB")
+    wait_for_copied_bytes(cluster, 2 * len(data))
+    for _ in range(8):
+        time.sleep(1)
+        assert cluster.get_recovery_status()["copied_bytes_total"] < 3 * len(data)
+    assert [cluster.get_volume(name)["standby_server"] for name in names] == 2 * ["a-server-3"]
