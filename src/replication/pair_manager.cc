@@ -181,6 +181,8 @@ void PairManager::refuse_sync(NodeId sender, const pb::PeerMessage& request, con
   state.set_can_pair(false);
   state.set_is_paired(false);
   if (!request.sync_request().has_former_member()) return send_reply(sender, relay, reply);
+  // A poll has no pairing id, so this pairs nobody. See ReplicaTable::release_set_aside_blocks().
+  state.set_is_paired(replica != nullptr && replica->is_paired());
   const std::vector<std::uint64_t> cut_ids = replicas_.get_snapshots().list_covered_cut_ids(
       PairId(request.volume_id()), Epoch(state.config().epoch()), sender);
   state.mutable_cut_ids()->Add(cut_ids.begin(), cut_ids.end());
