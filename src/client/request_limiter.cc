@@ -3,12 +3,18 @@
 #include <algorithm>
 
 namespace bulkhead {
+namespace {
+
+constexpr Duration kLimitRefreshInterval = std::chrono::seconds(1);
+
+}  // namespace
 
 // The burst is one second's worth, as on a server.
 void RequestLimiter::set_limits(const pb::IoLimits& limits, std::uint64_t change_count) {
   if (change_count < change_count_) return;
   change_count_ = change_count;
   const auto set_rate = [this](TokenBucket& bucket, std::uint64_t rate) {
+    if (rate == 0) bucket = {};  // A later limit does not inherit the debt.
     bucket.set_rate(static_cast<double>(rate), static_cast<double>(rate), runtime_.get_time());
   };
   set_rate(request_bucket_, limits.iops());
@@ -34,7 +40,18 @@ bool RequestLimiter::take_turn(Waiter& waiter) {
     waiters_.push_back(&waiter);
   }
   if (!timer_.is_pending()) timer_.start(delay, [this] { grant_turns(); });
+  if (!refresh_timer_.is_pending()) schedule_refresh();
   return false;
+}
+
+// The waiters take turns, because one of them may have no member that answers.
+void RequestLimiter::schedule_refresh() {
+  refresh_timer_.start(kLimitRefreshInterval, [this] {
+    if (waiters_.empty()) return;
+    schedule_refresh();
+    if (get_delay() > kLimitRefreshInterval)
+      waiters_[refresh_count_++ % waiters_.size()]->refresh_limits();
+  });
 }
 
 Duration RequestLimiter::get_delay() const {

@@ -17,12 +17,15 @@ class RequestLimiter {
    public:
     // admit_request() now succeeds until the next charge.
     virtual void handle_turn() = 0;
+    // Runs during a long wait, for a waiter that is not notified when the limits change.
+    virtual void refresh_limits() {}
 
    protected:
     ~Waiter() = default;
   };
 
-  explicit RequestLimiter(Runtime& runtime) : runtime_(runtime), timer_(runtime) {}
+  explicit RequestLimiter(Runtime& runtime)
+      : runtime_(runtime), timer_(runtime), refresh_timer_(runtime) {}
 
   // Ignores limits with a lower `change_count` than the present ones.
   void set_limits(const pb::IoLimits& limits, std::uint64_t change_count);
@@ -34,6 +37,7 @@ class RequestLimiter {
   bool take_turn(Waiter& waiter);
   [[nodiscard]] Duration get_delay() const;
   void grant_turns();
+  void schedule_refresh();
 
   Runtime& runtime_;
   std::uint64_t change_count_ = 0;
@@ -43,6 +47,8 @@ class RequestLimiter {
   std::deque<Waiter*> waiters_;
   Waiter* granted_waiter_ = nullptr;
   Timer timer_;
+  Timer refresh_timer_;
+  std::size_t refresh_count_ = 0;
 };
 
 }  // namespace bulkhead

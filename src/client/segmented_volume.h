@@ -33,8 +33,11 @@ class SegmentedVolume final : public ResumableVolume {
   void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) override;
   void raise_size(std::uint64_t size) override;
   void refresh_config(WriteCallback on_done) override;
+  // Only one segment of a snapshot asks the controller, so each call starts at another.
   void restore_idle_session() override {
-    for (const auto& segment : segments_) segment->restore_idle_session();
+    const std::size_t first_index = restore_count_++;
+    for (std::size_t index = first_index; index < first_index + segments_.size(); ++index)
+      segments_[index % segments_.size()]->restore_idle_session();
   }
   void refresh_attachment(const pb::VolumeConfig& config) override {
     for (const auto& segment : segments_) segment->refresh_attachment(config);
@@ -70,6 +73,7 @@ class SegmentedVolume final : public ResumableVolume {
   SegmentGroup group_;
   std::vector<std::unique_ptr<ResumableVolume>> segments_;
   std::size_t ended_count_ = 0;
+  std::size_t restore_count_ = 0;
   DeferredCompletions deferred_;
 };
 

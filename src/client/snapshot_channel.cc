@@ -83,11 +83,16 @@ bool SnapshotChannel::is_damaged(const Request& request, const Route& route) con
 
 // For a reply without a lease. A deletion waits for one member's answer or exit, so none succeeds
 // while both run without a controller. A member that reports a bad block still has the snapshot.
-bool SnapshotChannel::may_have_missed_deletion(Route& route, const Request& request) {
-  route.lease_missed_at = context_.runtime.get_time();
-  const Route& other = get_other_route(route);
-  return other.lease_missed_at < route.lease_missed_at - kMissedLeaseTerm &&
-         !is_damaged(request, other);
+// A route's connection may lead to a former member, or to the same node as the other route's.
+bool SnapshotChannel::may_have_missed_deletion(NodeId node_id, const Request& request) const {
+  const NodeId primary_id(get_member(primary_).node_id());
+  const NodeId mirror_id(get_member(mirror_).node_id());
+  if (node_id != primary_id && node_id != mirror_id) return true;
+  const NodeId other_id = node_id == primary_id ? mirror_id : primary_id;
+  if (request.damaged_node_ids.contains(other_id)) return false;
+  const auto other = lease_missed_times_.find(other_id);
+  return other == lease_missed_times_.end() ||
+         other->second < context_.runtime.get_time() - kMissedLeaseTerm;
 }
 
 // A timer that is pending may be the backoff after a failure.
@@ -104,6 +109,15 @@ void SnapshotChannel::handle_turn() {
   for (Route* route : routes) {
     if (!route->send_timer.is_pending()) send_requests(*route);
   }
+}
+
+// Only a reply carries the limits, so this makes a request that transfers no data and is not held.
+void SnapshotChannel::refresh_limits() {
+  if (!end_status_.ok() || requests_.contains(limits_request_id_)) return;
+  submit_request(pb::SnapshotRequest::LIST_CHANGES, {0, kBlockSize},
+                 [](const Status&, const pb::IoReply&, const Buffer&) {});
+  limits_request_id_ = last_request_id_;
+  requests_.at(limits_request_id_).is_charged = true;
 }
 
 void SnapshotChannel::send_requests(Route& route) {
@@ -154,7 +168,11 @@ void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {
   if (!frame.parse_into(message))
     return handle_failure(route, absl::InternalError("malformed message"));
   const std::uint64_t id = message.request_id();
-  if (!route.sent_ids.contains(id) || !message.has_io()) return;
+  if (!route.sent_ids.contains(id)) return;
+  if (const pb::VolumeConfig& members = message.config_changed().config();
+      members.epoch() > attachment_.config.epoch())
+    apply_members(members);
+  if (!message.has_io()) return;
   const pb::IoReply& reply = message.io();
   Request& request = requests_.at(id);
   const pb::SnapshotRequest& body = request.message.snapshot();
@@ -162,9 +180,15 @@ void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {
   if (absl::IsPermissionDenied(status) || absl::IsInvalidArgument(status))
     return end_attachment(status);
   add_controllers({reply.controllers().begin(), reply.controllers().end()});
-  limiter_.set_limits(reply.limits(), reply.change_count());
-  if (reply.has_no_lease() && may_have_missed_deletion(route, request))
-    return handle_failure(route, absl::UnavailableError("it has lost the controller"));
+  if (status.ok()) limiter_.set_limits(reply.limits(), reply.change_count());
+  // A refusal vouches for nothing: the node may have left the pair, or applied the deletion.
+  const NodeId node_id(route.connected_member.node_id());
+  lease_missed_times_.erase(node_id);
+  if (reply.has_no_lease() && (status.ok() || absl::IsDataLoss(status))) {
+    lease_missed_times_[node_id] = context_.runtime.get_time();
+    if (may_have_missed_deletion(node_id, request))
+      return handle_failure(route, absl::UnavailableError("it has lost the controller"));
+  }
 
   const bool is_valid = body.kind() == pb::SnapshotRequest::READ
                             ? frame.payload.size() == body.length()
@@ -182,7 +206,7 @@ void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {
   route.reply_timer.stop();
   schedule_sending(route);
   if (absl::IsDataLoss(status)) {
-    request.damaged_node_ids.emplace(route.connected_member.node_id());
+    request.damaged_node_ids.insert(node_id);
     for (Route* other : {&primary_, &mirror_}) {
       if (is_damaged(request, *other)) continue;
       other->unsent_ids.insert(id);
@@ -262,6 +286,7 @@ void SnapshotChannel::locate_members() {
 void SnapshotChannel::apply_members(const pb::VolumeConfig& config) {
   const std::string previous = attachment_.config.SerializeAsString();
   attachment_.config.set_version(config.version());
+  attachment_.config.set_epoch(config.epoch());
   *attachment_.config.mutable_primary() = config.primary();
   *attachment_.config.mutable_mirror() = config.mirror();
   if (handlers_.on_config_changed && attachment_.config.SerializeAsString() != previous)

@@ -59,8 +59,7 @@ class SnapshotChannel final : private RequestLimiter::Waiter {
     pb::Member connected_member;
     std::set<std::uint64_t> unsent_ids;
     std::set<std::uint64_t> sent_ids;
-    int failure_count = 0;               // Since its last answer.
-    Time lease_missed_at = Time::min();  // Its last reply without a lease.
+    int failure_count = 0;  // Since its last answer.
     Timer send_timer;
     Timer reply_timer;
     TransferMonitor transfer_monitor;
@@ -69,9 +68,10 @@ class SnapshotChannel final : private RequestLimiter::Waiter {
   [[nodiscard]] const pb::Member& get_member(const Route& route) const;
   [[nodiscard]] bool is_damaged(const Request& request, const Route& route) const;
   Route& get_other_route(const Route& route) { return route.is_mirror ? primary_ : mirror_; }
-  [[nodiscard]] bool may_have_missed_deletion(Route& route, const Request& request);
+  [[nodiscard]] bool may_have_missed_deletion(NodeId node_id, const Request& request) const;
   void schedule_sending(Route& route);
   void handle_turn() override;
+  void refresh_limits() override;
   void send_requests(Route& route);
   void start_reply_timer(Route& route);
   void handle_frame(Route& route, const Frame& frame);
@@ -88,7 +88,10 @@ class SnapshotChannel final : private RequestLimiter::Waiter {
   Route mirror_;
   Route* preferred_route_;
   std::map<std::uint64_t, Request> requests_;
+  // The nodes whose last reply showed that they serve the snapshot, but have no lease.
+  std::map<NodeId, Time> lease_missed_times_;
   std::uint64_t last_request_id_ = 0;
+  std::uint64_t limits_request_id_ = 0;
   std::uint64_t last_checked_request_id_ = 0;
   std::uint64_t check_count_ = 0;
   int failure_count_ = 0;  // Since the last completion.

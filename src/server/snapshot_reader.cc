@@ -27,6 +27,19 @@ pb::IoReply describe_changes(const pb::SnapshotRequest& request, const ChangePag
   return reply;
 }
 
+// Without a controller, the client learns only from this who the other member is.
+pb::ServerMessage make_members_message(const pb::ClientMessage& request,
+                                       const pb::VolumeConfig& config) {
+  pb::ServerMessage message;
+  message.set_volume_id(request.volume_id());
+  message.set_request_id(request.request_id());
+  pb::VolumeConfig& members = *message.mutable_config_changed()->mutable_config();
+  members.set_epoch(config.epoch());
+  *members.mutable_primary() = config.primary();
+  *members.mutable_mirror() = config.mirror();
+  return message;
+}
+
 }  // namespace
 
 void SnapshotReader::handle_request(const pb::ClientMessage& message) {
@@ -68,6 +81,10 @@ Result<SnapshotReader::CutIds> SnapshotReader::check_request(
   // This node may have missed an undelete, so the client asks the controller.
   if (is_soft_deleted(replica->get_config()))
     return absl::UnavailableError("the snapshot's volume was deleted");
+  // A deletion waits only for the members, and those of a sealed epoch may have been replaced.
+  if (!replica->is_member() ||
+      (replica->is_sealed() && !lease_.covers_volume(id, runtime_.get_time())))
+    return absl::UnavailableError("this node may not be a member of the snapshot's volume");
   if (!pb::SnapshotRequest::Kind_IsValid(request.kind()) ||
       !replica->contains({request.offset(), request.length()}) ||
       (request.kind() == pb::SnapshotRequest::READ && request.length() > kMaxIoSize)) {
@@ -134,13 +151,16 @@ void SnapshotReader::send_reply(const pb::ClientMessage& message, Result<pb::IoR
     if (absl::IsUnavailable(reply.status()))
       envelope.mutable_io()->mutable_controllers()->Add(controllers_.begin(), controllers_.end());
   }
-  if (const Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
-      replica != nullptr && !envelope.io().has_error()) {
+  const Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
+  if (replica != nullptr && !envelope.io().has_error()) {
     *envelope.mutable_io()->mutable_limits() = replica->get_config().limits();
     envelope.mutable_io()->set_change_count(replica->get_config().change_count());
   }
   envelope.mutable_io()->set_has_no_lease(
       !lease_.covers_volume(PairId(message.volume_id()), runtime_.get_time()));
+  if (replica != nullptr && envelope.io().has_no_lease() &&
+      (reply.ok() || absl::IsDataLoss(reply.status())))
+    connection_.send(make_members_message(message, replica->get_config()));
   connection_.send(envelope, std::move(payload));
 }
 

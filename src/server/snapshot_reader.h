@@ -11,8 +11,8 @@
 
 namespace bulkhead {
 
-// Answers one connection's SnapshotRequests. A cut never changes, so a reply needs no proof of this
-// node's role. Destroying it drops the requests that have no reply yet.
+// Answers one connection's SnapshotRequests. A cut never changes, so either member replies without
+// a proof of its role. Destroying it drops the requests that have no reply yet.
 class SnapshotReader {
  public:
   SnapshotReader(Runtime& runtime, Store& store, ReplicaTable& replicas, IoScheduler& scheduler,

@@ -81,6 +81,12 @@ class BlockClientTest : public testing::Test {
     volume_ = client_.open_volume({"a", {controller}, first_.config, {}, /*snapshot_id=*/1});
   }
 
+  bool is_readable_within(Duration timeout) {
+    const auto is_read = std::make_shared<bool>();
+    volume_->read({0, kBlockSize}, [is_read](const Result<Buffer>& data) { *is_read = data.ok(); });
+    return world_.run_until([&] { return *is_read; }, timeout);
+  }
+
   void locate(Connection& peer, const Frame& frame) {
     pb::ControllerRequest request;
     ASSERT_TRUE(frame.parse_into(request));
@@ -592,6 +598,48 @@ TEST_F(BlockClientTest, SnapshotIsNotReadFromTheOnlyMemberThatHasLostTheControll
   EXPECT_TRUE(absl::IsPermissionDenied(read({0, kBlockSize}).status()));
 }
 
+TEST_F(BlockClientTest, RefusalWithoutALeaseDoesNotVouchForTheOtherMembersSnapshot) {
+  open_snapshot("controller:1");
+  first_.has_lease = second_.has_lease = second_.can_serve = false;
+  EXPECT_FALSE(is_readable_within(60s));
+}
+
+TEST_F(BlockClientTest, FormerMemberThatStillServesASnapshotDoesNotVouchForIt) {
+  open_snapshot("controller:1");
+  first_.config = third_.config = make_config(Epoch(2), first_, third_);
+  first_.has_lease = second_.has_lease = third_.can_serve = false;
+  EXPECT_FALSE(is_readable_within(60s));
+}
+
+TEST_F(BlockClientTest, SnapshotLearnsANewMemberDuringAnOutageOfTheController) {
+  open_snapshot("controller:1");
+  second_.process.crash();
+  first_.config = third_.config = make_config(Epoch(2), third_, first_);
+  first_.has_lease = third_.has_lease = false;
+  EXPECT_TRUE(is_readable_within(2s));
+}
+
+TEST_F(BlockClientTest, WaitingReadOfASnapshotLearnsThatTheLimitIsLifted) {
+  open_snapshot("controller:1");
+  const auto set_limit = [&](std::uint64_t bytes_per_second) {
+    first_.config.mutable_limits()->set_bytes_per_second(bytes_per_second);
+    first_.config.set_change_count(first_.config.change_count() + 1);
+    second_.config = first_.config;
+  };
+  set_limit(10 * kKiB);
+  ASSERT_TRUE(read({0, kBlockSize}).ok());
+  ASSERT_TRUE(read({0, kMiB}).ok());
+  bool is_read = false;
+  volume_->read({0, kBlockSize}, [&](const Result<Buffer>& data) { is_read = data.ok(); });
+  ASSERT_FALSE(world_.run_until([&] { return is_read; }, 10s));
+  set_limit(0);
+  ASSERT_TRUE(world_.run_until([&] { return is_read; }, 2s));
+
+  set_limit(10 * kKiB);
+  ASSERT_TRUE(read({0, kBlockSize}).ok());
+  EXPECT_TRUE(is_readable_within(1s));
+}
+
 TEST_F(BlockClientTest, SnapshotIsReadThroughAnOutageOfTheController) {
   open_snapshot("controller:1");
   first_.has_lease = second_.has_lease = false;
@@ -621,7 +669,12 @@ TEST_F(BlockClientTest, SnapshotFollowsTheLimitsInItsRepliesWithoutRepeatingAReq
   Time started_at = host_.get_time();
   ASSERT_TRUE(read({0, 4 * kMiB}).ok());
   EXPECT_NEAR(to_seconds(host_.get_time() - started_at), 12, 0.5);
-  EXPECT_EQ(first_.get_count(Body::kSnapshot) + second_.get_count(Body::kSnapshot), 5);
+  const auto is_read = [](const Body& message) {
+    return message.snapshot().kind() == pb::SnapshotRequest::READ;
+  };
+  EXPECT_EQ(std::ranges::count_if(first_.received, is_read) +
+                std::ranges::count_if(second_.received, is_read),
+            5);
 
   first_.config.clear_limits();
   first_.config.set_change_count(2);
@@ -700,6 +753,14 @@ TEST_F(BlockClientTest, SegmentsOfASnapshotShareOneCheckOfItsExistence) {
   volume_->restore_idle_session();
   world_.run_for(1s);
   EXPECT_EQ(locate_count_, 1);
+
+  located_ids_.clear();
+  for (std::uint64_t index = 0; index < kSegmentCount; ++index) {
+    ASSERT_TRUE(read({0, kVolumeSize}).ok());
+    volume_->restore_idle_session();
+    world_.run_for(1s);
+  }
+  EXPECT_EQ(located_ids_.size(), kSegmentCount);
 }
 
 TEST_F(BlockClientTest, ChecksOfSnapshotsDelayNoQueryThatASessionOrARequestWaitsFor) {

@@ -124,6 +124,15 @@ class FakeNode {
     result.set_has_no_lease(!has_lease);
     *result.mutable_limits() = config.limits();
     result.set_change_count(config.change_count());
+    if (can_serve && !has_lease) {
+      pb::ServerMessage members = make_reply(message);
+      *members.mutable_config_changed()->mutable_config() = config;
+      peer.send(members);
+    }
+    if (can_serve && read.kind() == pb::SnapshotRequest::LIST_CHANGES) {
+      result.set_described_length(read.length());
+      return peer.send(reply);
+    }
     if (can_serve && !bad_offsets.contains(read.offset())) {
       return peer.send(
           reply, Buffer::copy_from(std::span(content_).subspan(read.offset(), read.length())));

@@ -128,7 +128,7 @@ class ServerSnapshotTest : public testing::Test, public ScriptedZone {
     return content.value().bad_blocks.empty() ? content->data.as_string_view().front() : '?';
   }
 
-  // Sends `message` as a client, and returns the node's next message.
+  // Sends `message` as a client, and returns the node's reply.
   pb::ServerMessage call_node(std::size_t index, pb::ClientMessage message) {
     std::unique_ptr<Connection>& connection = connections_[index];
     if (!connection) {
@@ -137,6 +137,9 @@ class ServerSnapshotTest : public testing::Test, public ScriptedZone {
                                     [this](const Frame& frame) {
                                       ASSERT_TRUE(frame.parse_into(reply_.emplace()));
                                       payload_ = frame.payload.as_string_view();
+                                      if (!reply_->has_config_changed()) return;
+                                      announced_members_ = reply_->config_changed().config();
+                                      reply_.reset();
                                     },
                                 .on_closed = [](const Status&) {}});
     }
@@ -164,6 +167,7 @@ class ServerSnapshotTest : public testing::Test, public ScriptedZone {
   }
 
   AttachedVolume& volume_ = open_client();
+  pb::VolumeConfig announced_members_;
 
  private:
   sim::Process reader_{world, {Role::kAgent, "", "reader"}};
@@ -185,6 +189,27 @@ TEST_F(ServerSnapshotTest, BothMembersServeItUntilItIsDeleted) {
   delete_snapshots();
   EXPECT_EQ(get_error_code(0, make_request(1, kFirst)), StatusCode::kUnavailable);
   EXPECT_TRUE(world.run_until([&] { return servers[1].snapshot_usage.pinned_bytes() == 0; }, 10s));
+}
+
+TEST_F(ServerSnapshotTest, MemberWithoutALeaseNamesBothMembersBeforeItsReply) {
+  diverge_from_snapshot();
+  servers[0].gets_leases = false;
+  world.run_for(5s);
+  EXPECT_EQ(read_snapshot(0, 1, kFirst), 'a');
+  EXPECT_EQ(announced_members_.epoch(), config.epoch());
+  EXPECT_EQ(announced_members_.primary().address(), servers[0].member.address());
+  EXPECT_EQ(announced_members_.mirror().address(), servers[1].member.address());
+  EXPECT_TRUE(announced_members_.attachment_secret().empty());
+}
+
+TEST_F(ServerSnapshotTest, FormerMemberDoesNotServeTheSnapshotThatItKeeps) {
+  diverge_from_snapshot();
+  set_snapshot_rate(0);
+  replace_peer(0, 2, pb::CopyGrant::MOVE);
+  world.run_for(5s);
+  ASSERT_NE(find_cut_id(1, 1), 0);
+  EXPECT_EQ(get_error_code(1, make_request(1, kFirst)), StatusCode::kUnavailable);
+  EXPECT_EQ(read_snapshot(0, 1, kFirst), 'a');
 }
 
 TEST_F(ServerSnapshotTest, BadRequestsAreRefused) {
