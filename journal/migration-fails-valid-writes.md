@@ -9,7 +9,7 @@ Testers of the clients and of leads from the code found three cases.
 | A source's write waited for 30 s after a hand-back | A refusal of the write access arrived late, and started the long retry timer | A refusal counts only for its own attachment number |
 
 For the first, keeping all held writes was rejected: the departed client's write would cause the handover, and change a block that the
-source had read in the meantime. A write that was held across an upgrade of the agent still fails in that case, because its connection has no payload to submit.
+source had read in the meantime. A write that was held across an upgrade of the agent needed [a fix of its own](restored-write-failed-in-a-migration.md).
 
 **Cost.** `volume hand-back` can make one more call to the agent.
 

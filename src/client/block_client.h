@@ -90,6 +90,9 @@ class AttachedVolume {
 // Whether a write has failed only because another caller's settle_requests() has withdrawn it while
 // it waited for a live migration's handover. No part of it was sent, so it may be submitted again.
 bool is_repeatable_write_error(const Status& status);
+// Whether suspend() has cancelled a write that may get such an error after resume(). Otherwise a
+// part of it may have applied, and the successor must not submit it again.
+bool is_repeatable_after_resume(const Status& status);
 
 // A volume that another process can continue as the same writer, also while writes wait.
 class ResumableVolume : public AttachedVolume {

@@ -17,7 +17,16 @@ constexpr const char* kRepeatablePayloadName = "bulkhead/repeatable-write";
 }  // namespace
 
 bool is_repeatable_write_error(const Status& status) {
-  return status.GetPayload(kRepeatablePayloadName).has_value();
+  return absl::IsAborted(status) && status.GetPayload(kRepeatablePayloadName).has_value();
+}
+
+bool is_repeatable_after_resume(const Status& status) {
+  return absl::IsCancelled(status) && status.GetPayload(kRepeatablePayloadName).has_value();
+}
+
+Status mark_repeatable(Status status, bool is_repeatable) {
+  if (is_repeatable) status.SetPayload(kRepeatablePayloadName, absl::Cord());
+  return status;
 }
 
 std::uint64_t IoQueue::Operation::get_payload_size() const {
@@ -364,8 +373,8 @@ void IoQueue::withdraw_writes() {
 }
 
 void IoQueue::fail_withdrawn_writes(bool is_repeatable) {
-  Status status = absl::AbortedError("another host of a live migration has the write access");
-  if (is_repeatable) status.SetPayload(kRepeatablePayloadName, absl::Cord());
+  const Status status = mark_repeatable(
+      absl::AbortedError("another host of a live migration has the write access"), is_repeatable);
   for (Operation& write : std::exchange(withdrawn_writes_, {})) {
     --operation_count_;
     for (Completion& completion : write.completions) {

@@ -197,6 +197,9 @@ class IoQueue {
   bool allows_overlapping_writes_ = is_bug_injected("overlapping_writes");
 };
 
+// For is_repeatable_write_error() and is_repeatable_after_resume().
+Status mark_repeatable(Status status, bool is_repeatable);
+
 // A lower bound for the pair's size, which the stored config of a resumed volume may be below.
 std::uint64_t get_end_of_writes(const pb::SavedSession& saved);
 

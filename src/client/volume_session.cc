@@ -145,7 +145,8 @@ pb::SavedVolume VolumeSession::suspend(PayloadWriter& payloads) {
   if (end_status_.ok()) {
     queue_.save_writes(session, payloads);
     handlers_.on_ended = nullptr;
-    end_attachment(absl::CancelledError("the volume was suspended"));
+    end_attachment(
+        mark_repeatable(absl::CancelledError("the volume was suspended"), may_repeat_writes()));
   }
   report_end();
   return saved;
@@ -283,9 +284,18 @@ void VolumeSession::restart_as_new_writer() {
 
 void VolumeSession::withdraw_held_writes() {
   if (can_write() || !is_migration_peer() || !queue_.has_write() || queue_.has_sent_write()) return;
+  withdraw_writes(/*is_repeatable=*/may_repeat_writes());
+}
+
+// Whether no part of the waiting writes has applied, in a state from which they may be withdrawn.
+bool VolumeSession::may_repeat_writes() const {
+  const pb::VolumeConfig& config = attachment_.config;
   // A former writer may have sent another piece of the same request.
-  withdraw_writes(/*is_repeatable=*/!writable_number_ &&
-                  !attachment_.config.attachment().peer().is_source());
+  if (is_migration_peer())
+    return !writable_number_ && !config.attachment().peer().is_source() && !queue_.has_sent_write();
+  // See withdraw_unannounced_writes(). The client may have yet to hear of the migration.
+  return writer_number_ == 0 && count_answered_writes() == 0 && !config.has_layout() &&
+         config.attachment().agent_id().empty();
 }
 
 // Call before a session opens. The primary may have taken this client for an idle one of release

@@ -132,6 +132,7 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   [[nodiscard]] bool is_migration_peer() const {
     return attachment_.config.attachment().is_read_only();
   }
+  [[nodiscard]] bool may_repeat_writes() const;
   [[nodiscard]] bool is_migration_holder() const {
     return attachment_.config.attachment().has_peer() && !is_migration_peer();
   }

@@ -138,7 +138,7 @@ void ServerConnection::collect_payloads(PayloadWriter& payloads) const {
 }
 
 pb::SavedConnection ServerConnection::save_state(
-    absl::AnyInvocable<void(ReleasedSocket)> on_released) {
+    PayloadWriter& payloads, absl::AnyInvocable<void(ReleasedSocket)> on_released) {
   BULKHEAD_CHECK(is_suspending_ && !is_closed() && pending_count_ == 0, "pending_count={}",
                  pending_count_);
   pb::SavedConnection saved;
@@ -146,8 +146,9 @@ pb::SavedConnection ServerConnection::save_state(
   if (state_ > State::kServing) saved.set_state(pb::SavedConnection::DRAINING);
   negotiation_.save_state(saved);
   *saved.mutable_parser() = parser_.save_state();
-  for (const Request& request : cancelled_requests_) {
-    *saved.add_unanswered_requests() = save_request(request);
+  for (const auto& [request, is_repeatable] : cancelled_requests_) {
+    pb::SavedRequest& entry = *saved.add_unanswered_requests() = save_request(request);
+    if (is_repeatable) *entry.mutable_repeatable_payload() = payloads.add_payload(request.payload);
   }
   saved.set_is_piece_pending(is_piece_pending_);
   saved.set_is_read_header_sent(is_read_header_sent_);
@@ -174,15 +175,17 @@ void ServerConnection::restore_state(const pb::SavedConnection& saved,
   is_piece_pending_ = saved.is_piece_pending();
   is_read_header_sent_ = saved.is_read_header_sent();
   piece_status_ = to_status(saved.piece_error());
-  for (const pb::SavedRequest& request : saved.unanswered_requests()) {
-    restore_unanswered_request(restore_request(request));
+  for (const pb::SavedRequest& entry : saved.unanswered_requests()) {
+    Request request = restore_request(entry);
+    request.payload = payloads.get_payload(entry.repeatable_payload());
+    restore_unanswered_request(request, entry.has_repeatable_payload());
   }
   if (saved.has_next_request()) next_request_ = restore_request(saved.next_request());
   advance();
 }
 
 // A write is not submitted again: a part of it may have completed and been overwritten since.
-void ServerConnection::restore_unanswered_request(const Request& request) {
+void ServerConnection::restore_unanswered_request(const Request& request, bool is_repeatable) {
   if (server_.is_size_doubtful_) server_.volume_->raise_size(request.range.get_end());
   MemoryReservation memory = get_account(request).grant(get_reserved_size(request));
   buffered_size_ += get_buffered_size(request);
@@ -190,7 +193,7 @@ void ServerConnection::restore_unanswered_request(const Request& request) {
   if (request.command == Command::kRead) return start_read(request, std::move(memory));
   if (!request.is_write()) return start_block_status(request, std::move(memory));
   server_.volume_->wait_for_writes(request.range,
-                                   track_write(request, std::move(memory), /*is_restored=*/true));
+                                   track_write(request, std::move(memory), is_repeatable));
 }
 
 void ServerConnection::handle_data(Buffer bytes) {
@@ -426,18 +429,22 @@ void ServerConnection::start_read(const Request& request, MemoryReservation memo
   }
 }
 
-// A restored write has no payload to submit again.
+// A restored write is repeatable only if the previous process has saved it as such.
 AttachedVolume::WriteCallback ServerConnection::track_write(const Request& request,
                                                             MemoryReservation memory,
-                                                            bool is_restored) {
+                                                            bool is_repeatable) {
   ++pending_write_count_;
   return scope_.wrap(
-      [this, request, is_restored, memory = std::move(memory)](const Status& status) mutable {
+      [this, request, is_repeatable, memory = std::move(memory)](const Status& status) mutable {
         --pending_write_count_;
-        if (is_repeatable_write_error(status) && !is_restored && !is_suspending_)
+        if (is_repeatable_write_error(status) && is_repeatable && !is_suspending_)
           return submit_write(request, std::move(memory));
         --pending_count_;
-        send_status(request, status);
+        if (is_suspending_ && is_repeatable && is_repeatable_after_resume(status)) {
+          cancelled_requests_.push_back({request, /*is_repeatable=*/true});
+        } else {
+          send_status(request, status);
+        }
         finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
         advance();
       });
@@ -453,7 +460,7 @@ void ServerConnection::start_write(Request request, MemoryReservation memory) {
 
 void ServerConnection::submit_write(const Request& request, MemoryReservation memory) {
   AttachedVolume::WriteCallback on_done =
-      track_write(request, std::move(memory), /*is_restored=*/false);
+      track_write(request, std::move(memory), /*is_repeatable=*/true);
   if (request.command != Command::kWrite) {
     return server_.volume_->write_zeros(request.range, std::move(on_done));
   }
@@ -481,7 +488,7 @@ void ServerConnection::finish_request(const Request& request, MemoryReservation 
 }
 
 void ServerConnection::send_status(const Request& request, const Status& status) {
-  if (is_suspending_ && absl::IsCancelled(status)) return cancelled_requests_.push_back(request);
+  if (is_suspending_ && absl::IsCancelled(status)) return cancelled_requests_.push_back({request});
   if (is_read_header_sent_) {
     // The protocol has no other way to report it.
     spdlog::warn("closing an NBD connection: a read failed at offset {} after its reply began: {}",

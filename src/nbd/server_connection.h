@@ -45,7 +45,8 @@ class ServerConnection final : private MemoryAccount::Waiter {
   // For an upgrade: pause, suspend the volume, and then save. The saved state lacks the stream's
   // bytes, which `on_released` receives.
   void pause_for_suspension();
-  pb::SavedConnection save_state(absl::AnyInvocable<void(ReleasedSocket)> on_released);
+  pb::SavedConnection save_state(PayloadWriter& payloads,
+                                 absl::AnyInvocable<void(ReleasedSocket)> on_released);
   // Call it instead of start(), after the volume has been resumed.
   void restore_state(const pb::SavedConnection& saved, const PayloadReader& payloads);
   // Adds the unsent replies.
@@ -99,8 +100,8 @@ class ServerConnection final : private MemoryAccount::Waiter {
   void start_write(Request request, MemoryReservation memory);
   void submit_write(const Request& request, MemoryReservation memory);
   AttachedVolume::WriteCallback track_write(const Request& request, MemoryReservation memory,
-                                            bool is_restored);
-  void restore_unanswered_request(const Request& request);
+                                            bool is_repeatable);
+  void restore_unanswered_request(const Request& request, bool is_repeatable);
   void start_block_status(const Request& request, MemoryReservation memory);
   void finish_request(const Request& request, MemoryReservation memory, bool has_buffered_reply);
 
@@ -119,7 +120,11 @@ class ServerConnection final : private MemoryAccount::Waiter {
   State state_ = State::kNew;
   bool is_paused_ = false;
   bool is_suspending_ = false;
-  std::vector<Request> cancelled_requests_;  // By the suspension of the volume.
+  struct CancelledRequest {
+    Request request;
+    bool is_repeatable = false;  // A write that the successor may have to submit again.
+  };
+  std::vector<CancelledRequest> cancelled_requests_;  // By the suspension of the volume.
 
   // The request that waits for its memory, or then for its payload.
   std::optional<Request> next_request_;

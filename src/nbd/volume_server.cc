@@ -80,7 +80,7 @@ void VolumeServer::release_connections() {
     suspension_.sockets.emplace_back();
     ++suspension_.unreleased_count;
     *suspension_.state.add_connections() =
-        connection.save_state([this, index](ReleasedSocket socket) {
+        connection.save_state(*suspension_.payloads, [this, index](ReleasedSocket socket) {
           pb::SavedConnection& saved = *suspension_.state.mutable_connections(index);
           saved.set_input(std::move(socket.input));
           for (const Buffer& output : socket.output) {

@@ -326,7 +326,9 @@ def test_destination_reads_after_the_primary_of_an_idle_source_falls_silent(
 
 
 @with_each_layout
-def test_exit_of_a_client_fails_no_other_write_that_waits_for_the_handover(start_cluster, layout):
+@pytest.mark.parametrize("upgrade_count", [0, 2])
+def test_exit_of_a_client_fails_no_other_write_that_waits_for_the_handover(
+        start_cluster, layout, upgrade_count):
     cluster = start_cluster(agents=2)
     migration = Migration(cluster, layout)
     destination, exiting_client = migration.attach_destination(), migration.attach_destination()
@@ -334,6 +336,8 @@ def test_exit_of_a_client_fails_no_other_write_that_waits_for_the_handover(start
     cluster.stop_processes(*controllers)
     cookie = start_write(destination, b"DEST", 0)
     assert not poll_command(exiting_client, start_write(exiting_client, b"gone", LAST_SEGMENT), 0.5)
+    for _ in range(upgrade_count):
+        cluster.restart_processes("agent-2")
     del exiting_client
     assert not poll_command(destination, cookie, 0.5)
     cluster.start_processes(*controllers)

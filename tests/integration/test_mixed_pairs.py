@@ -7,6 +7,7 @@ from harness import (
     BINARY_DIRECTORY, MIB, Cli, Cluster, connect_nbd, poll_command, read_range, wait_until,
     write_range,
 )
+from test_agent_upgrade import start_write
 
 RELEASED_PROGRAM = BINARY_DIRECTORY.parent / "releases" / "48ff492" / "bulkhead"
 pytestmark = pytest.mark.skipif(not RELEASED_PROGRAM.exists(), reason="needs `make build-releases`")
@@ -68,3 +69,28 @@ def test_upgraded_replica_serves_reads_after_its_old_peer_fails(released_cluster
     cluster.kill_processes(old_server)
     cookie = handle.aio_pread(nbd.Buffer(4), 0)
     assert poll_command(handle, cookie, 8), "no reply within 8 s"
+
+
+def test_exit_of_a_client_fails_no_restored_write_of_a_source_that_attached_under_0_2_0(
+        start_cluster):
+    cluster = start_cluster(agents=2)
+    volume = cluster.create_volume("db", 2 * MIB)
+    cluster.stop_processes("agent-1")
+    cluster.cli = ReleasedCli(cluster.config_path)
+    cluster.start_processes("agent-1")
+    cluster.cli = Cli(cluster.config_path)
+    cluster.attach_volume("db")
+    cluster.restart_processes("agent-1")
+    uri = cluster.attach_volume("db")
+    cluster.create_cli_for_agent("agent-2").run("volume", "attach", "db", "--migrate")
+    source, exiting_client = connect_nbd(uri), connect_nbd(uri)
+    members = volume["primary"], volume["mirror"]
+    cluster.pause_processes(*members)
+    cookie = start_write(source, b"data" * 1024, MIB)
+    assert not poll_command(exiting_client, start_write(exiting_client, b"gone" * 1024, 0), 0.2)
+    cluster.restart_processes("agent-1")
+    del exiting_client
+    assert not poll_command(source, cookie, 0.2)
+    cluster.resume_processes(*members)
+    assert poll_command(source, cookie, 60)
+    assert read_range(source, 4, MIB) == b"data"
