@@ -39,8 +39,11 @@ void SnapshotManager::apply_update(const pb::ConfigUpdate& update) {
 
 void SnapshotManager::apply_plan(const pb::SnapshotPlan& plan) {
   const PairId id(plan.volume_id());
-  if (replicas_.find_replica(id) == nullptr) return;
+  Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr) return;
+  std::map<SnapshotId, bool>& planned_snapshots = replica->get_planned_snapshots();
   const auto delete_snapshot = [&](SnapshotId snapshot_id) {
+    planned_snapshots.erase(snapshot_id);
     const auto fetch = fetches_.find(id);
     if (fetch != fetches_.end() && fetch->second.get_snapshot_id() == snapshot_id)
       fetches_.erase(fetch);
@@ -65,6 +68,7 @@ void SnapshotManager::apply_plan(const pb::SnapshotPlan& plan) {
     const SnapshotId snapshot_id(entry.snapshot_id());
     const pb::HeldSnapshot* held = context_.index.find_snapshot({id, snapshot_id});
     if (held == nullptr) continue;
+    planned_snapshots[snapshot_id] = true;
     if (entry.label().is_provisional() && held->has_label() && !held->label().is_provisional()) {
       goal.snapshots.pop_back();  // This node's report corrects the plan.
     } else if (held->cut_id() != entry.cut_id()) {

@@ -243,6 +243,10 @@ class Replica {
   [[nodiscard]] bool is_sync_flushing() const { return pairing_.is_flushing; }
   void abandon_sync();
 
+  // The held snapshots that a plan has listed since the replica was loaded. The value is whether
+  // one has since the last registration, whose configs and lease say nothing of deleted snapshots.
+  std::map<SnapshotId, bool>& get_planned_snapshots() { return planned_snapshots_; }
+
   // Confirmations of the primary's role by the mirror are numbered in the order of their requests.
   [[nodiscard]] std::uint64_t get_next_confirmation() const { return requested_confirmation_ + 1; }
   [[nodiscard]] std::uint64_t get_received_confirmation() const { return received_confirmation_; }
@@ -336,6 +340,7 @@ class Replica {
   std::vector<pb::Member> former_members_;
   std::map<NodeId, MemberReport> member_reports_;
   std::vector<std::uint64_t> cut_ids_;  // See DisposalFacts.
+  std::map<SnapshotId, bool> planned_snapshots_;
   pb::SnapshotRefusal snapshot_refusal_ = pb::SNAPSHOT_NOT_REFUSED;
 
   std::shared_ptr<PeerLink> link_;

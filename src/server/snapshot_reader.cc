@@ -64,7 +64,7 @@ Result<SnapshotReader::CutIds> SnapshotReader::check_request(
     const pb::ClientMessage& message) const {
   const pb::SnapshotRequest& request = message.snapshot();
   const PairId id(message.volume_id());
-  const Replica* replica = replicas_.find_replica(id);
+  Replica* replica = replicas_.find_replica(id);
   const auto find_snapshot = [&](std::uint64_t snapshot_id) -> Result<const pb::HeldSnapshot*> {
     const auto* held = replicas_.get_snapshots().find_snapshot({id, SnapshotId(snapshot_id)});
     if (replica != nullptr && held != nullptr && !held->is_partial() && held->has_label())
@@ -82,9 +82,11 @@ Result<SnapshotReader::CutIds> SnapshotReader::check_request(
   if (is_soft_deleted(replica->get_config()))
     return absl::UnavailableError("the snapshot's volume was deleted");
   // A deletion waits only for the members, and those of a sealed epoch may have been replaced.
-  if (!replica->is_member() ||
-      (replica->is_sealed() && !lease_.covers_volume(id, runtime_.get_time())))
+  if (!replica->is_member() || (replica->is_sealed() && !has_lease(message)))
     return absl::UnavailableError("this node may not be a member of the snapshot's volume");
+  // Nor does it wait for a member that has stopped.
+  if (!replica->get_planned_snapshots().contains(SnapshotId(request.snapshot_id())))
+    return absl::UnavailableError("no controller has listed the snapshot since this node's start");
   if (!pb::SnapshotRequest::Kind_IsValid(request.kind()) ||
       !replica->contains({request.offset(), request.length()}) ||
       (request.kind() == pb::SnapshotRequest::READ && request.length() > kMaxIoSize)) {
@@ -96,6 +98,14 @@ Result<SnapshotReader::CutIds> SnapshotReader::check_request(
   if (request.base_snapshot_id() == 0) return CutIds(snapshot->cut_id(), 0);
   BULKHEAD_ASSIGN_OR_RETURN(base, find_snapshot(request.base_snapshot_id()));
   return CutIds(snapshot->cut_id(), base->cut_id());
+}
+
+bool SnapshotReader::has_lease(const pb::ClientMessage& message) const {
+  const ImageId image = get_requested_image(message);
+  Replica* replica = replicas_.find_replica(image.pair_id);
+  if (replica == nullptr || !lease_.covers_volume(image.pair_id, runtime_.get_time())) return false;
+  const auto planned = replica->get_planned_snapshots().find(image.snapshot_id);
+  return planned != replica->get_planned_snapshots().end() && planned->second;
 }
 
 void SnapshotReader::start_request(const pb::ClientMessage& message, IoTicket ticket) {
@@ -156,8 +166,7 @@ void SnapshotReader::send_reply(const pb::ClientMessage& message, Result<pb::IoR
     *envelope.mutable_io()->mutable_limits() = replica->get_config().limits();
     envelope.mutable_io()->set_change_count(replica->get_config().change_count());
   }
-  envelope.mutable_io()->set_has_no_lease(
-      !lease_.covers_volume(PairId(message.volume_id()), runtime_.get_time()));
+  envelope.mutable_io()->set_has_no_lease(!has_lease(message));
   if (replica != nullptr && envelope.io().has_no_lease() &&
       (reply.ok() || absl::IsDataLoss(reply.status())))
     connection_.send(make_members_message(message, replica->get_config()));

@@ -33,6 +33,8 @@ class SnapshotReader {
   using CutIds = std::pair<std::uint64_t, std::uint64_t>;
 
   [[nodiscard]] Result<CutIds> check_request(const pb::ClientMessage& message) const;
+  // Whether this node would have heard of the deletion of the requested snapshot.
+  [[nodiscard]] bool has_lease(const pb::ClientMessage& message) const;
   void start_request(const pb::ClientMessage& message, IoTicket ticket);
   void finish_request(const pb::ClientMessage& message, CutIds cut_ids, Result<pb::IoReply> reply,
                       Buffer payload = {});

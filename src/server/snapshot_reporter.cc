@@ -56,7 +56,11 @@ void SnapshotReporter::queue_report(pb::SnapshotReport report) {
   });
 }
 
+// The controller answers each report with a plan.
 void SnapshotReporter::restart_session() {
+  for (auto& [id, replica] : replicas_.get_replicas()) {
+    for (auto& [snapshot_id, is_current] : replica.get_planned_snapshots()) is_current = false;
+  }
   for (const auto& [id, report] : reports_) queue_report(report);
   for (auto& [id, usage] : sent_usages_) usage.Clear();
   next_usage_at_ = Time::min();

@@ -79,3 +79,22 @@ def test_member_without_its_peer_and_the_controller_serves_no_snapshot(start_clu
     cluster.start_processes(*controllers)
     with pytest.raises(nbd.Error):
         poll_command(handle, cookie, 60)
+
+
+def test_members_that_were_stopped_during_a_deletion_serve_no_snapshot(start_cluster):
+    cluster = start_cluster(servers_per_zone=4)
+    volume, uri = attach_snapshot(cluster)
+    handle = connect_nbd(uri)
+    members = volume["primary"], volume["mirror"]
+    controllers = [process.name for process in cluster.list_processes("controller")]
+    cluster.pause_processes("agent-1")
+    cluster.stop_processes(*members)
+    cluster.cli.run("snapshot", "delete", "db@one")
+    cluster.stop_processes(*controllers)
+    cluster.start_processes(*members)
+    cluster.resume_processes("agent-1")
+    cookie = handle.aio_pread(nbd.Buffer(MIB), 0)
+    assert not poll_command(handle, cookie, 4)
+    cluster.start_processes(*controllers)
+    with pytest.raises(nbd.Error):
+        poll_command(handle, cookie, 60)

@@ -212,6 +212,27 @@ TEST_F(ServerSnapshotTest, FormerMemberDoesNotServeTheSnapshotThatItKeeps) {
   EXPECT_EQ(read_snapshot(0, 1, kFirst), 'a');
 }
 
+TEST_F(ServerSnapshotTest, LeaseCountsForASnapshotOnlyAfterAPlanHasListedIt) {
+  diverge_from_snapshot();
+  const pb::SnapshotPlan listing_plan = plan;
+  plan.clear_snapshots();
+  world.get_fabric().set_isolated(get_host(0), true);
+  kill_server(1);
+  world.run_for(60s);
+  world.get_fabric().heal();
+  start_server(1);
+  world.run_for(60s);
+  EXPECT_TRUE(call_node(0, make_request(1, kFirst)).io().has_no_lease());
+  EXPECT_EQ(get_error_code(1, make_request(1, kFirst)), StatusCode::kUnavailable);
+
+  plan = listing_plan;
+  publish_plan();
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_EQ(read_snapshot(index, 1, kFirst), 'a');
+    EXPECT_FALSE(call_node(index, make_request(1, kFirst)).io().has_no_lease());
+  }
+}
+
 TEST_F(ServerSnapshotTest, BadRequestsAreRefused) {
   create_snapshot(1);
   pb::ClientMessage message = make_request(1, kFirst);
