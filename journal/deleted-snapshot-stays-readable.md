@@ -15,8 +15,8 @@ controller only when both members refused.
 
 - A server refuses the snapshots of a restorably deleted volume, and the controller then ends the attachment. The server's refusal is not
   final, because it may have missed an undelete.
-- A server's reply says whether it has a lease. The client uses a reply without one only if the other member has also answered without one in the
-  last 5 s, as both do in an outage of the controller.
+- A server's reply says whether it has a lease. The client uses a reply without one only if the other member has also answered that
+  request, as both do in an outage of the controller.
 - The agent asks the controller every 4 to 8 s about a snapshot that is being read, for a pair that is cut off together.
 - `volume detach` matches the agent's exports by name if the volume is not found.
 

@@ -6,7 +6,7 @@ controllers. `snapshot delete` succeeded through the new member, and the host re
 **Cause.** A reply without a lease counts if the other member has answered without one too, because [a deletion waits for a member](deleted-snapshot-stays-readable.md).
 The client took any reply on its other connection for that, even a refusal from a server that had left the pair.
 
-**Fix.** Only a reply that shows the snapshot counts, and the client records it by node, not by connection. That alone would not suffice, because a former
+**Fix.** Only a reply that shows the snapshot counts, and only from a node that is a member in the client's config. That alone would not suffice, because a former
 member can keep the snapshot and need not know that it was replaced. A server without a lease therefore names its epoch and both members before it answers, and the
 client follows the later epoch. A server refuses if it knows that it is no member, or if it has no lease and has sealed its epoch for a cutover.
 

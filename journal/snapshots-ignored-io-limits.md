@@ -17,7 +17,7 @@ The requests before the first reply are not delayed. An agent or server of an ea
 
 ## The fix stopped reads during an outage of the controller
 
-**Found by** a tester of the fix. Without a controller, a reply counts only if the other member has answered within 5 s. Its repetition waited for the limiter again, for longer
+**Found by** a tester of the fix. Without a controller, a reply then counted only if the other member had answered within 5 s. Its repetition waited for the limiter again, for longer
 than that, so every reply was dropped. A request is now charged once, and a repetition does not wait.
 
 **Test.** `BlockClientTest.LimitedSnapshotIsReadThroughAnOutageOfTheController`.

@@ -20,8 +20,6 @@ constexpr Duration kSnapshotRetryDelay = std::chrono::milliseconds(50);
 constexpr int kMaxDoublingCount = 5;
 constexpr int kMaxBaseFailureCount = 8;  // Each member is asked four times.
 constexpr std::uint64_t kIdleCheckPeriod = 8;
-// How long a member's reply without a lease counts as a sign that the controller is down.
-constexpr Duration kMissedLeaseTerm = std::chrono::seconds(5);
 // A wait is logged after this many failures in a row, and again whenever they have doubled.
 constexpr int kFirstLoggedFailureCount = 4;
 
@@ -81,18 +79,8 @@ bool SnapshotChannel::is_damaged(const Request& request, const Route& route) con
   return request.damaged_node_ids.contains(NodeId(get_member(route).node_id()));
 }
 
-// For a reply without a lease. A deletion waits for one member's answer or exit, so none succeeds
-// while both run without a controller. A member that reports a bad block still has the snapshot.
-// A route's connection may lead to a former member, or to the same node as the other route's.
-bool SnapshotChannel::may_have_missed_deletion(NodeId node_id, const Request& request) const {
-  const NodeId primary_id(get_member(primary_).node_id());
-  const NodeId mirror_id(get_member(mirror_).node_id());
-  if (node_id != primary_id && node_id != mirror_id) return true;
-  const NodeId other_id = node_id == primary_id ? mirror_id : primary_id;
-  if (request.damaged_node_ids.contains(other_id)) return false;
-  const auto other = lease_missed_times_.find(other_id);
-  return other == lease_missed_times_.end() ||
-         other->second < context_.runtime.get_time() - kMissedLeaseTerm;
+bool SnapshotChannel::has_answered(const Request& request, const Route& route) const {
+  return request.holder_ids.contains(NodeId(get_member(route).node_id()));
 }
 
 // A timer that is pending may be the backoff after a failure.
@@ -135,7 +123,7 @@ void SnapshotChannel::send_requests(Route& route) {
          .on_closed = [this, &route](const Status& cause) { handle_failure(route, cause); }});
   }
   while (!route.unsent_ids.empty() && route.sent_ids.size() < kMaxSentSnapshotRequestCount) {
-    // A repetition does not wait for the limiter, which could outlast kMissedLeaseTerm.
+    // A repetition does not wait for the limiter.
     const auto is_charged = [this](std::uint64_t id) { return requests_.at(id).is_charged; };
     auto next = route.unsent_ids.begin();
     if (!is_charged(*next) && !limiter_.admit_request(*this))
@@ -181,14 +169,9 @@ void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {
     return end_attachment(status);
   add_controllers({reply.controllers().begin(), reply.controllers().end()});
   if (status.ok()) limiter_.set_limits(reply.limits(), reply.change_count());
-  // A refusal vouches for nothing: the node may have left the pair, or applied the deletion.
   const NodeId node_id(route.connected_member.node_id());
-  lease_missed_times_.erase(node_id);
-  if (reply.has_no_lease() && (status.ok() || absl::IsDataLoss(status))) {
-    lease_missed_times_[node_id] = context_.runtime.get_time();
-    if (may_have_missed_deletion(node_id, request))
-      return handle_failure(route, absl::UnavailableError("it has lost the controller"));
-  }
+  if (reply.has_no_lease() && node_id != NodeId(get_member(route).node_id()))
+    return handle_failure(route, absl::UnavailableError("the members have changed"));
 
   const bool is_valid = body.kind() == pb::SnapshotRequest::READ
                             ? frame.payload.size() == body.length()
@@ -205,6 +188,15 @@ void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {
   route.failure_count = 0;
   route.reply_timer.stop();
   schedule_sending(route);
+  if (!is_base_missing) request.holder_ids.insert(node_id);
+  // A deletion waits for one member, so a reply without a lease counts only if the other one has
+  // also had the snapshot since the request began.
+  if (Route& other = get_other_route(route);
+      status.ok() && reply.has_no_lease() && !has_answered(request, other)) {
+    if (other.failure_count == 0) preferred_route_ = &other;
+    other.unsent_ids.insert(id);
+    return schedule_sending(other);
+  }
   if (absl::IsDataLoss(status)) {
     request.damaged_node_ids.insert(node_id);
     for (Route* other : {&primary_, &mirror_}) {

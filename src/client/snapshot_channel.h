@@ -45,7 +45,8 @@ class SnapshotChannel final : private RequestLimiter::Waiter {
     pb::ClientMessage message;
     Completion completion;
     std::set<NodeId> damaged_node_ids;
-    bool is_charged = false;  // To the limiter.
+    std::set<NodeId> holder_ids;  // The nodes that have answered it with data or a bad block.
+    bool is_charged = false;      // To the limiter.
   };
 
   // The requests for one member. A request that only the other member can answer waits there, and
@@ -68,7 +69,7 @@ class SnapshotChannel final : private RequestLimiter::Waiter {
   [[nodiscard]] const pb::Member& get_member(const Route& route) const;
   [[nodiscard]] bool is_damaged(const Request& request, const Route& route) const;
   Route& get_other_route(const Route& route) { return route.is_mirror ? primary_ : mirror_; }
-  [[nodiscard]] bool may_have_missed_deletion(NodeId node_id, const Request& request) const;
+  [[nodiscard]] bool has_answered(const Request& request, const Route& route) const;
   void schedule_sending(Route& route);
   void handle_turn() override;
   void refresh_limits() override;
@@ -88,8 +89,6 @@ class SnapshotChannel final : private RequestLimiter::Waiter {
   Route mirror_;
   Route* preferred_route_;
   std::map<std::uint64_t, Request> requests_;
-  // The nodes whose last reply showed that they serve the snapshot, but have no lease.
-  std::map<NodeId, Time> lease_missed_times_;
   std::uint64_t last_request_id_ = 0;
   std::uint64_t limits_request_id_ = 0;
   std::uint64_t last_checked_request_id_ = 0;

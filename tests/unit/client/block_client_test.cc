@@ -611,6 +611,18 @@ TEST_F(BlockClientTest, FormerMemberThatStillServesASnapshotDoesNotVouchForIt) {
   EXPECT_FALSE(is_readable_within(60s));
 }
 
+TEST_F(BlockClientTest, AnswerFromBeforeARequestDoesNotVouchForIt) {
+  for (FakeNode* informed_member : {&first_, &second_}) {
+    open_snapshot("controller:1");
+    first_.has_lease = second_.has_lease = false;
+    ASSERT_TRUE(is_readable_within(1s));
+    informed_member->has_lease = true;
+    informed_member->can_serve = false;
+    EXPECT_FALSE(is_readable_within(60s));
+    informed_member->can_serve = true;
+  }
+}
+
 TEST_F(BlockClientTest, SnapshotLearnsANewMemberDuringAnOutageOfTheController) {
   open_snapshot("controller:1");
   second_.process.crash();
@@ -691,7 +703,7 @@ TEST_F(BlockClientTest, LimitedSnapshotIsReadThroughAnOutageOfTheController) {
   second_.config = first_.config;
   ASSERT_TRUE(read({0, kBlockSize}).ok());
   first_.has_lease = second_.has_lease = false;
-  // Each MiB waits for 8 s, and a member's reply without a lease counts for 5 s.
+  // Each MiB waits for 8 s, and is charged once although both members answer.
   bool is_read = false;
   volume_->read({0, 3 * kMiB}, [&](const Result<Buffer>& data) { is_read = data.ok(); });
   EXPECT_TRUE(world_.run_until([&] { return is_read; }, 25s));
