@@ -262,10 +262,16 @@ std::optional<std::vector<PairId>> StandbyPlanner::list_displaced(const Option& 
   std::vector<PairId> pair_ids;
   const std::uint64_t cost = get_cost(option, target);
   if (cost == 0) return pair_ids;
-  const auto planned = planned_bytes_.find(target.index);
-  std::uint64_t bytes = cost + (planned == planned_bytes_.end() ? 0 : planned->second);
-  for (auto entry = by_target_.lower_bound({target.index, 0, PairId()});
-       bytes > get_allowance(target); ++entry) {
+  // The shards of a disk lend each other their space.
+  std::uint64_t bytes = cost;
+  std::uint64_t allowance = 0;
+  for (const NodeIndex index : zone_.list_pool_nodes(target)) {
+    if (const auto planned = planned_bytes_.find(index); planned != planned_bytes_.end())
+      bytes += planned->second;
+    allowance += get_allowance(zone_.get_node(index));
+  }
+  for (auto entry = by_target_.lower_bound({target.index, 0, PairId()}); bytes > allowance;
+       ++entry) {
     if (entry == by_target_.end()) return std::nullopt;
     const auto& [node, benefit, pair_id] = *entry;
     if (node != target.index || benefit * kDisplacementFactor >= option.benefit)
@@ -373,6 +379,13 @@ void StandbyPlanner::evict_standbys(const Node& node, Time now) {
   std::uint64_t excess_bytes =
       subtract_saturating(node.space.get_standby_bytes(), node.space.get_standby_capacity());
   if (excess_bytes == 0) return;
+  std::uint64_t pool_bytes = 0;
+  std::uint64_t pool_capacity = 0;
+  for (const NodeIndex index : zone_.list_pool_nodes(node)) {
+    pool_bytes += zone_.get_node(index).space.get_standby_bytes();
+    pool_capacity += zone_.get_node(index).space.get_standby_capacity();
+  }
+  excess_bytes = std::min(excess_bytes, subtract_saturating(pool_bytes, pool_capacity));
   std::vector<std::pair<double, const Candidate*>> copies;
   for (const Candidate& copy : node.candidates) {
     const Task* task = queue_.find_task(copy.pair_id);
