@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/segment_layout.h"
+#include "protocol/volume_operation.h"
 
 namespace bulkhead::sim {
 
@@ -61,6 +62,7 @@ void ZoneOperator::begin_cleanup() {
     remove_lost_victim();
   }
   if (is_victim_lost_) world_.schedule(10s, [this] { remove_awaited_victim(); });
+  world_.schedule(30s, [this] { repeat_lost_promotions(); });
   // A delayed duplicate of a drain call may take effect after the call that ended the drain.
   world_.schedule(10s, [this] {
     for (const Host* server : drained_servers_) {
@@ -119,16 +121,35 @@ std::vector<ZoneOperator::Survivor> ZoneOperator::list_waiting_survivors() const
 
 // Such a member has every acknowledged write, so no check needs an exception.
 void ZoneOperator::promote_survivors() {
-  for (const auto& [server, replica] : list_waiting_survivors()) {
-    pb::ControllerRequest request;
-    request.set_is_operator(true);
-    request.mutable_volume()->set_volume_id(get_owner_id(replica->get_config()));
-    pb::CopySelector& selector = *request.mutable_promote_copy();
-    selector.set_segment_index(get_segment_index(replica->get_config()));
-    selector.set_server_name(server->get_name());
-    selector.set_last_sequence(replica->get_stored().last_sequence);
-    spdlog::debug("PROMOTE volume {} on {}", replica->get_id(), server->get_name());
-    zone_.get_controller_client().call(request, 5s, [](const auto&) {});
+  for (const auto& [server, replica] : list_waiting_survivors()) promote_replica(*server, *replica);
+}
+
+void ZoneOperator::promote_replica(const ServerHost& server, const Replica& replica) {
+  pb::ControllerRequest request;
+  request.set_is_operator(true);
+  request.mutable_volume()->set_volume_id(get_owner_id(replica.get_config()));
+  pb::CopySelector& selector = *request.mutable_promote_copy();
+  selector.set_segment_index(get_segment_index(replica.get_config()));
+  selector.set_server_name(server.get_name());
+  selector.set_last_sequence(replica.get_stored().last_sequence);
+  spdlog::debug("PROMOTE volume {} on {}", replica.get_id(), server.get_name());
+  zone_.get_controller_client().call(request, 5s, [](const auto&) {});
+}
+
+// A promotion that a rebuild of etcd overtook has never succeeded, and its errors ask for this.
+void ZoneOperator::repeat_lost_promotions() {
+  world_.schedule(30s, [this] { repeat_lost_promotions(); });
+  for (const auto& server : zone_.get_servers()) {
+    for (const Shard* shard : server->list_shards()) {
+      for (const auto& [id, replica] : shard->get_node()->get_replicas().get_replicas()) {
+        const pb::VolumeConfig& config = replica.get_config();
+        if (config.primary().server_name() == server->get_name() &&
+            find_operation(config, pb::VolumeOperation::kPromotion) != nullptr &&
+            config.history_id() != replica.get_history().get_id()) {
+          promote_replica(*server, replica);
+        }
+      }
+    }
   }
 }
 

@@ -38,6 +38,8 @@ class ZoneOperator {
   [[nodiscard]] std::vector<Survivor> list_waiting_survivors() const;
   void set_server_mode(const Host& server, pb::SetServerMode::Mode mode,
                        std::function<void()> on_done);
+  void promote_replica(const ServerHost& server, const Replica& replica);
+  void repeat_lost_promotions();
   void remove_lost_victim();
   void remove_awaited_victim();
   void add_capacity();

@@ -275,6 +275,13 @@ Status OperationReconciler::make_pending_error(const pb::VolumeRecord& record, K
   if (const Status status = check_former_members(zone_, record, list_former_member_ids(record));
       !status.ok()) {
     message = fmt::format("the promotion is recorded, but {}", get_message(status));
+  } else if (find_operation(record, Operation::kPromotion) != nullptr &&
+             zone_.nodes.get_node(primary_id).get_condition(VolumeId(record.volume_id())) ==
+                 pb::ReplicaCondition::UNUSABLE) {
+    message = fmt::format(
+        "a promotion of volume {} is recorded, but {} has not applied it, as happens if etcd is "
+        "lost first: if that lasts, run `bulkhead volume promote` again",
+        record.name(), primary);
   } else if (kind == Operation::kFence && is_blocked(record, kind)) {
     message = fmt::format(
         "the detach of volume {} is recorded, but its host is not fenced until {} or {} has stored "

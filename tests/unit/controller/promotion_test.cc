@@ -53,6 +53,20 @@ TEST_F(PromotionTest, SeenExitOfOneMemberSufficesAndOutlivesTheLeader) {
   EXPECT_EQ(attach_volume(), Status());
 }
 
+TEST_F(PromotionTest, CallsBehindAPromotionThatWasNotAppliedNameItsRepetition) {
+  for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).process.crash();
+  world_.run_for(10s);
+  FakeNode& holder = get_node(NodeId(3));
+  holder.process.pause();
+  EXPECT_EQ(get_reason(promote_copy()), pb::Error::OPERATION_PENDING);
+  holder.kept_copies.clear();  // It then does not apply the promotion.
+  holder.process.resume();
+  holder.set_condition(id_, pb::ReplicaCondition::UNUSABLE);
+  world_.run_for(5s);
+  EXPECT_THAT(get_message(call("volume {name: 'v'} detach_volume {is_forced: true}").status()),
+              testing::HasSubstr("`bulkhead volume promote` again"));
+}
+
 TEST_F(PromotionTest, EndOfAProxiedConnectionIsNoExit) {
   get_node(NodeId(2)).is_behind_proxy = true;
   get_node(NodeId(2)).reconnect();
