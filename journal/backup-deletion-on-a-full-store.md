@@ -16,6 +16,7 @@ its tombstone for two minutes and failed. The "empty" tombstone had a header, so
 bytes, which version 0.3.0 reads too. A store that refuses those as well, with a status that asks for a retry, still fails the deletion.
 
 **A bug in that fix.** A second tester found that every deletion then failed on Ceph RGW 16.2, because the empty PUT had no `Content-Length`. The deletion took that refusal for a full store, and
-removed the earlier manifests. Every PUT now states its length, and only a lack of space or an exceeded quota removes anything before the tombstone.
+removed the earlier manifests. Every PUT now states its length, and only a lack of space or an exceeded quota removes anything before the tombstone. A third tester found that this never
+applied to a directory, whose store changed the error's code first. No test had noticed, because an empty file needs no block on tmpfs. On an XFS that other files have filled, the removed manifests may still free too little.
 
-**Tests.** `test_backup_is_deleted_from_a_full_store`, and the tests of deletions from S3 in `test_backup_stores.py`.
+**Tests.** `test_backup_is_deleted_from_a_full_store`, `test_backup_is_deleted_from_a_store_without_free_inodes`, and the tests of deletions from S3 in `test_backup_stores.py`.

@@ -116,7 +116,7 @@ Status mark_as_deleted(const Series& series, const std::string& suffix) {
     if (stage < last_stage)
       BULKHEAD_RETURN_IF_ERROR(series.remove_object(series.get_record_key(suffix, stage)));
   }
-  return series.write_tombstone(suffix);
+  return convert_put_error(series.write_tombstone(suffix));
 }
 
 }  // namespace

@@ -72,8 +72,6 @@ class DirectoryStore final : public ObjectStore {
     for (int attempt_count = 1;; ++attempt_count) {
       Status status = create_directory_levels(path.parent_path());
       if (status.ok()) status = write_file_atomically(path, content);
-      // To the API's callers, this code would mean that a zone is full.
-      if (absl::IsResourceExhausted(status)) return absl::FailedPreconditionError(status.message());
       if (!absl::IsNotFound(status) || attempt_count == kMaxWriteAttemptCount) return status;
     }
   }

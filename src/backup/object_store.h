@@ -10,6 +10,13 @@
 
 namespace bulkhead::backup {
 
+// put_object() fails with kResourceExhausted if the store is full. To the API's callers, that code
+// would mean that a zone is full.
+inline Status convert_put_error(Status status) {
+  return absl::IsResourceExhausted(status) ? absl::FailedPreconditionError(status.message())
+                                           : status;
+}
+
 // Blocking and thread-safe. Keys are paths with '/' as the separator. A call sees the effect of
 // every call that has returned, also in another process.
 class ObjectStore {

@@ -135,7 +135,7 @@ Result<std::uint64_t> Series::write_pack(const std::string& key, std::string_vie
 
 Result<std::uint64_t> Series::put_encoded_object(const std::string& key,
                                                  const std::string& object) const {
-  BULKHEAD_RETURN_IF_ERROR(store_->put_object(get_store_key(key), object));
+  BULKHEAD_RETURN_IF_ERROR(convert_put_error(store_->put_object(get_store_key(key), object)));
   return object.size();
 }
 

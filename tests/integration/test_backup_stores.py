@@ -77,6 +77,19 @@ def test_backup_is_deleted_from_a_full_store(source, tmp_path):
 
 
 @needs_root
+def test_backup_is_deleted_from_a_store_without_free_inodes(source, tmp_path):
+    store = make_store(tmp_path / "store")
+    inode_count = 100
+    with mount_tmpfs(store.directory, f"12m,nr_inodes={inode_count}"):
+        backup = source.back_up("first", store)
+        with pytest.raises(OSError, match="No space"):
+            for index in range(inode_count):
+                (store.directory / f"other-{index}").touch()
+        source.cli.run("backup", "delete", backup["id"], "--from", store.url)
+        assert shutil.disk_usage(store.directory).used < MIB
+
+
+@needs_root
 @pytest.mark.parametrize("subdirectory", ["", "backups"])
 def test_store_is_refused_until_its_file_system_is_mounted(source, tmp_path, subdirectory):
     mount_point, table_path = make_store(tmp_path / "mount").directory, tmp_path / "fstab"
