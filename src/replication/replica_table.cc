@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kProgressSaveDelay = std::chrono::milliseconds(200);
 
 constexpr Duration kAllocationRetryInterval = std::chrono::seconds(1);
+// After its start, a copy waits this long for a target that has not registered.
+constexpr Duration kMaxRegistrationWait = std::chrono::seconds(5);
 
 using Cause = DisposalFacts::Cause;
 
@@ -371,6 +373,8 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   const bool is_standby = begin.is_standby();
   BULKHEAD_RETURN_IF_ERROR(check_config_size(config));
   // The stored witnesses assume that a node joins no pair between a stop and a registration.
+  if (!is_disk_verified_ && runtime_.get_time() - started_at_ > kMaxRegistrationWait)
+    return absl::FailedPreconditionError("this node has not reached a controller");
   if (!is_disk_verified_ || has_left_pairs_) {
     return absl::UnavailableError("this node is starting or stopping");
   }

@@ -250,6 +250,7 @@ class ReplicaTable {
   std::uint64_t last_instance_ = 0;
   std::uint64_t purged_copy_count_ = 0;
   bool reuses_kept_copies_ = false;
+  const Time started_at_ = runtime_.get_time();
   bool is_disk_verified_ = false;
   bool was_rolled_back_ = false;
   // Whether a member that it creates may be one that an earlier process had, and its disk has lost.

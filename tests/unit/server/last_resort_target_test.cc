@@ -101,6 +101,21 @@ TEST_F(LastResortTargetTest, FormerMemberThatHasSuppliedABlockTakesTheCopy) {
   EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
 }
 
+TEST_F(LastResortTargetTest, NodeThatReachesNoControllerLetsPlacementChooseAnotherTarget) {
+  kill_server(1);
+  kill_server(2);
+  world.get_fabric().block_link("controller", get_host(2));
+  start_server(2);
+  world.run_for(1s);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  const auto is_refused = [&] {
+    const auto& copies = servers[0].report.copies();
+    return !copies.empty() && copies[0].state() == pb::CopyReport::TARGET_REFUSED;
+  };
+  EXPECT_FALSE(world.run_until(is_refused, 2s));
+  EXPECT_TRUE(world.run_until(is_refused, 5s));
+}
+
 TEST_F(LastResortTargetTest, FormerMemberTakesTheCopyDuringTheAudit) {
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
   world.run_for(2s);
