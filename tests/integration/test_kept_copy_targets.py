@@ -106,6 +106,8 @@ def test_copy_of_another_history_is_set_aside_for_a_re_mirror(start_cluster, tmp
                if copy["is_set_aside"]]
     assert read_metrics(cluster, target)['server_kept_copies{reason="other_history"}'] == 1
     cluster.stop_processes(target)
+    disk = cluster.cli.run("disk", "show", get_disk_path(cluster, target))
+    assert disk["replicas"] == 2 * [volume["id"]]
     cluster.cli.run("volume", "export", volume["id"], "--set-aside", "--disk",
                     get_disk_path(cluster, target), "--output", tmp_path / "image")
     assert (tmp_path / "image").read_bytes() == NEW_BLOCK.ljust(MIB, b"\0")

@@ -98,3 +98,15 @@ def test_standbys_on_two_shards_of_a_full_disk_do_not_evict_each_other(start_clu
         time.sleep(1)
         assert cluster.get_recovery_status()["copied_bytes_total"] < 3 * len(data)
     assert [cluster.get_volume(name)["standby_server"] for name in names] == 2 * ["a-server-3"]
+
+
+def test_standby_takes_the_space_of_other_shards(start_cluster):
+    size = 24 * MIB
+    cluster = start_cluster(servers_per_zone=3, server_capacity="80MiB", shards=4)
+    cluster.cli.run("recovery", "configure", "--zone", "a", "--standby-threshold", "6MiB")
+    create_volume(cluster, "db", size, "auto")
+    write_range(connect_nbd(cluster.attach_volume("db")), generate_data(size))
+    wait_for_copied_bytes(cluster, size)
+    time.sleep(5)
+    assert cluster.get_volume("db")["standby_server"] is not None
+    assert cluster.get_recovery_status()["copied_bytes_total"] < 2 * size
