@@ -296,7 +296,8 @@ bool CopyTarget::is_own_block_kept(const Replica& replica, const pb::CopyData& d
 void CopyTarget::defer_clearing(PairId id, pb::CopyData& data, ByteRange range) {
   const std::uint64_t index = range.offset / kChunkSize;
   std::uint64_t& mask = candidates_.at(id).uncleared_mask;
-  if (data.clears_chunk()) mask = store_.get_written_blocks(id, index);
+  // Unwritten blocks count too: a later delta from this replica must list those that were trimmed.
+  if (data.clears_chunk()) mask = compute_block_mask(index, {0, store_.find_replica(id)->size});
   data.clear_clears_chunk();
   mask &= ~compute_block_mask(index, range);
   if (data.is_chunk_continued()) return;
