@@ -154,6 +154,7 @@ void SnapshotReader::send_reply(const pb::ClientMessage& message, Result<pb::IoR
   envelope.set_volume_id(message.volume_id());
   envelope.set_request_id(message.request_id());
   envelope.set_session_id(message.session_id());
+  const bool has_served = reply.ok() || absl::IsDataLoss(reply.status());
   if (reply.ok()) {
     *envelope.mutable_io() = *std::move(reply);
   } else {
@@ -167,8 +168,7 @@ void SnapshotReader::send_reply(const pb::ClientMessage& message, Result<pb::IoR
     envelope.mutable_io()->set_change_count(replica->get_config().change_count());
   }
   envelope.mutable_io()->set_has_no_lease(!has_lease(message));
-  if (replica != nullptr && envelope.io().has_no_lease() &&
-      (reply.ok() || absl::IsDataLoss(reply.status())))
+  if (replica != nullptr && envelope.io().has_no_lease() && has_served)
     connection_.send(make_members_message(message, replica->get_config()));
   connection_.send(envelope, std::move(payload));
 }
