@@ -32,6 +32,8 @@ Duration get_wait_timeout(const AdminCall& call) {
 
 Status require_second_feature_level(const ZoneState& zone) {
   if (zone.feature_level >= FeatureLevel::kLevel2) return {};
+  // A rebuild learns the level from the servers.
+  if (zone.may_lack_volumes()) return make_unconfirmed_error(zone);
   return absl::FailedPreconditionError(
       "the request needs feature level 2: finish the zone's upgrade");
 }

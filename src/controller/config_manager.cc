@@ -10,6 +10,7 @@
 #include "controller/removed_members.h"
 #include "controller/volume_policy.h"
 #include "protocol/segment_layout.h"
+#include "protocol/volume_operation.h"
 
 namespace bulkhead {
 namespace {
@@ -208,6 +209,11 @@ void ConfigManager::commit_next_epoch(pb::VolumeRecord record, Callback on_publi
 
 void ConfigManager::commit_swap(const pb::VolumeRecord& current,
                                 std::optional<pb::Event::Cause> cause) {
+  // The mirror has another history, and the primary applies a promotion only in its own epoch.
+  if (current.epoch() == current.history_id() &&
+      find_operation(current, pb::VolumeOperation::kPromotion) != nullptr) {
+    return;
+  }
   pb::Event event =
       make_replacement_event(zone_, pb::Event::FAILOVER, current, NodeId(current.mirror_node_id()),
                              NodeId(current.primary_node_id()));

@@ -104,9 +104,10 @@ void OperationReconciler::request_confirmation(const pb::VolumeRecord& record) {
       // A node without the replica acknowledges a config that it has not stored.
       if (is_acknowledged && member.get_condition(id) != pb::ReplicaCondition::UNUSABLE) {
         confirmation->stored_ids.insert(node_id);
+        const auto copy = member.kept_copies.find(id);
         confirmation->is_primary_trusted |=
             node_id == NodeId(confirmation->record.primary_node_id()) &&
-            !member.kept_copies.contains(id);
+            (copy == member.kept_copies.end() || copy->second.is_set_aside());
         if (member.undersized_ids.contains(id) && !is_bug_injected("unconfirmed_resize")) {
           confirmation->undersized_server_name = member.get_member().server_name();
           confirmation->undersized_node_ids.push_back(node_id);

@@ -112,6 +112,14 @@ TEST_F(SnapshotZoneTest, DeletionOfASnapshotOutlivesEtcdAtLevel2) {
   EXPECT_TRUE(get_record(id).snapshots().entries().empty());
 }
 
+TEST_F(FeatureLevelTest, RebuildWithoutReportsAsksForARetryAndNotForAnUpgrade) {
+  for (FakeNode& node : nodes_) node.process.pause();
+  roll_back_etcd({{kFormatKey, "1"}, {kRebuildKey, ""}});
+  world_.run_for(30s);
+  EXPECT_EQ(get_code("create_volume {name: 's' size_bytes: 1048576 segment_size_bytes: 1048576}"),
+            StatusCode::kUnavailable);
+}
+
 TEST_F(FeatureLevelTest, RestoreOfAnOlderBackupDoesNotLowerIt) {
   const std::vector<Etcd::Entry> backup = start_at_level_1();
   start_placement();

@@ -67,6 +67,32 @@ TEST_F(PromotionTest, CallsBehindAPromotionThatWasNotAppliedNameItsRepetition) {
               testing::HasSubstr("`bulkhead volume promote` again"));
 }
 
+TEST_F(PromotionTest, PairDoesNotFailOverBeforeItsPrimaryHasAppliedThePromotion) {
+  for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).process.pause();
+  world_.run_for(10s);
+  force_removal(NodeId(2));
+  get_node(NodeId(3)).process.pause();
+  EXPECT_EQ(get_reason(promote_copy()), pb::Error::OPERATION_PENDING);
+  get_node(NodeId(1)).process.resume();
+  world_.run_for(10s);
+  ASSERT_EQ(get_volume("v").config().mirror().node_id(), 1);
+  get_node(NodeId(3)).process.resume();
+  world_.run_for(5s);
+  EXPECT_EQ(attach_volume(), Status());
+}
+
+TEST_F(PromotionTest, CopyThatThePrimaryHasSetAsideDoesNotDelayThePromotion) {
+  for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).process.crash();
+  world_.run_for(10s);
+  FakeNode& holder = get_node(NodeId(3));
+  holder.process.pause();
+  EXPECT_EQ(get_reason(promote_copy()), pb::Error::OPERATION_PENDING);
+  holder.keeps_set_aside_copy = true;
+  holder.process.resume();
+  world_.run_for(5s);
+  EXPECT_EQ(attach_volume(), Status());
+}
+
 TEST_F(PromotionTest, EndOfAProxiedConnectionIsNoExit) {
   get_node(NodeId(2)).is_behind_proxy = true;
   get_node(NodeId(2)).reconnect();

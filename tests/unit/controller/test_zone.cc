@@ -178,8 +178,13 @@ void FakeNode::apply_configs(const google::protobuf::RepeatedPtrField<pb::Volume
     EXPECT_GE(config.version(), stored.version());
     stored = config;
     const VolumeId id(config.volume_id());
-    if (config.history_id() == config.epoch() && is_primary(id) && kept_copies.erase(id) != 0) {
-      unkept_ids_.push_back(id);
+    if (config.history_id() == config.epoch() && is_primary(id) && kept_copies.contains(id)) {
+      if (keeps_set_aside_copy) {
+        kept_copies.at(id).set_is_set_aside(true);
+      } else {
+        kept_copies.erase(id);
+        unkept_ids_.push_back(id);
+      }
       conditions_[id] = pb::ReplicaCondition::LONE;
     }
     if (!config.is_deleted()) continue;

@@ -50,6 +50,7 @@ class FakeNode {
   bool is_resigning = false;
   Duration flush_time{};  // Delays the first heartbeat, and each acknowledgement.
   bool is_stopped = false;
+  bool keeps_set_aside_copy = false;  // After a promotion.
   bool is_behind_proxy = false;
 
  private:
