@@ -1,6 +1,6 @@
 # A promotion that a rebuild overtook stayed pending, with a wrong remedy
 
-**Found by** the simulator, in one of 4,000 seeds. A detach never ended, and its error said to start one of two servers that were both running.
+**Found by** the simulator, in a few seeds. A detach never ended, and its error said to start one of two servers that were both running.
 
 **Cause.** The promoted server had not stored the promotion when etcd was lost. A server applies one only in the promotion's own epoch, and the rebuild had moved the pair to a later one. The simulated operator never repeated a promotion that had not succeeded.
 
