@@ -69,6 +69,8 @@ def test_throttled_volume_is_explained_and_listed_among_the_busiest(cluster):
         wait_until(lambda: find_throttled_volume()
                    and list_names(cluster, "top", "--zone", "a", *arguments) == ["slow"],
                    "only the busy volume is listed", 60)
+    cluster.cli.run("volume", "set-limits", "slow", "--iops", 0)
+    assert "limits hold it back" not in cluster.cli.run_text("volume", "explain", "slow")
 
 
 @pytest.mark.sanitize
