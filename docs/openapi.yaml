@@ -1407,6 +1407,7 @@ components:
           reason: {enum: [unconfirmed, later_writes, other_history, missing_blocks, untrusted_member, snapshots_only]}
           member_epoch: {type: integer, description: The last epoch in which the server was a member}
           is_set_aside: {type: boolean, description: "It can be exported or discarded, but not promoted"}
+          hidden_copy_count: {type: integer, description: The further copies that the server has set aside. The next is listed once this one is gone}
           last_sequence: {type: integer, description: The sequence number of the copy's last write}
           size_bytes: *count
     Explanation:

@@ -239,6 +239,7 @@ JsonView render_kept_copies(const pb::Volume& volume) {
             {"reason", absl::AsciiStrToLower(pb::KeptCopy::Reason_Name(copy.reason()))},
             {"member_epoch", copy.member_epoch()},
             {"is_set_aside", copy.is_set_aside()},
+            {"hidden_copy_count", copy.hidden_copies_size()},
             {"last_sequence", copy.last_sequence()},
             {"size_bytes", copy.size_bytes()}};
   });

@@ -25,10 +25,12 @@ std::string format_copy_options(const json& copy) {
 Result<json> select_copy(const CliSession& session, const json& document) {
   const std::string server = session.arguments.get_text("--from");
   int segment_index = 0;
+  std::set<int> listed_segments;
   BULKHEAD_RETURN_IF_ERROR(session.arguments.parse_into(
       "--segment", make_integer_parser(0, kMaxSegmentCount - 1), segment_index));
   std::vector<json> copies;
   for (const json& copy : document.value("kept_copies", json::array())) {
+    if (copy.at("server") == server) listed_segments.insert(copy.value("segment", 0));
     const auto matches_option = [&](const char* option, const char* field) {
       return !session.arguments.has(option) ||
              session.arguments.get_text(option) == format_field(copy, field);
@@ -38,6 +40,12 @@ Result<json> select_copy(const CliSession& session, const json& document) {
         matches_option("--last-sequence", "last_sequence")) {
       copies.push_back(copy);
     }
+  }
+  if (!session.arguments.has("--segment") && listed_segments.size() > listed_segments.count(0)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "server {:?} keeps copies of segments of {}\nSelect one with --segment {}.",
+                      server, session.arguments.get_text("NAME"),
+                      fmt::join(listed_segments, " or --segment "));
   }
   std::set<std::string> options;
   for (const json& copy : copies) options.insert(format_copy_options(copy));
@@ -60,7 +68,9 @@ json make_selector(const CliSession& session, const json& copy) {
   json selector{{"server", copy.at("server")},
                 {"segment", copy.value("segment", 0)},
                 {"last_sequence", copy.at("last_sequence")}};
-  if (session.arguments.has("--epoch")) selector["member_epoch"] = copy.at("member_epoch");
+  // A retry must not select a hidden copy with the same last_sequence.
+  if (session.arguments.has("--epoch") || copy.value("hidden_copy_count", 0) > 0)
+    selector["member_epoch"] = copy.at("member_epoch");
   return selector;
 }
 
@@ -107,9 +117,12 @@ Status discard_copy(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(copy, select_copy(session, list));
   if (!session.arguments.has("--accept-data-loss")) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "the copy on {} {}\nIf `bulkhead volume export` with {} has saved it, or it "
-                      "is not needed, repeat this with --accept-data-loss.",
+                      "the copy on {} {}\nIf `bulkhead volume export` with {}{} has saved it, or "
+                      "it is not needed, repeat this with --accept-data-loss.",
                       format_field(copy, "server"), describe_kept_copy(copy),
+                      session.arguments.has("--segment")
+                          ? fmt::format("--segment {} ", format_field(copy, "segment"))
+                          : "",
                       format_copy_options(copy));
   }
   BULKHEAD_RETURN_IF_ERROR(
@@ -126,7 +139,7 @@ CommandList list_kept_copy_commands() {
       make_zone_filter_parameter(),
       make_tenant_parameter(),
       {"--from", kRequired, "SERVER", "The server that keeps the copy; see `volume explain`"},
-      {"--segment", kOptional, "INDEX", "Of a segmented volume; 0 by default"},
+      {"--segment", kOptional, "INDEX", "Required if the server keeps a copy of a later segment"},
       {"--epoch", kOptional, "NUMBER", "Of the copy, if the server keeps several"},
       {"--last-sequence", kOptional, "NUMBER", "Of the copy, if the server keeps several"},
       {"--accept-data-loss", kFlag, "", "Without it, only say what would be lost"}};

@@ -129,6 +129,9 @@ std::string format_kept_copies(const json& volume, const json& copies) {
                         copy.value("is_set_aside", false) ? "has set aside" : "keeps",
                         format_field(copy, "member_epoch"), format_field(copy, "last_sequence"),
                         describe_kept_copy(copy));
+    if (const int count = copy.value("hidden_copy_count", 0); count > 0) {
+      text += fmt::format("  Copies that it has set aside, and lists after this one: {}.\n", count);
+    }
   }
   const auto newest = std::ranges::find_if(copies, [](const json& copy) {
     return copy.at("reason") != "snapshots_only" && !copy.value("is_set_aside", false);

@@ -675,20 +675,15 @@ void AdminService::handle_kept_copy_call(const AdminCallPointer& call) {
   }
   const auto node_id = plan_discard(zone_, id, zone_.volumes.find(id), request.discard_copy());
   if (!node_id.ok()) return reply_after_confirmation(call, node_id.status());
-  nodes_.get_channel(*node_id).push_discard(id);
-  // The node may then list an older copy of the volume, which a retry must not discard.
-  const auto identify_copy = [this, id, node_id = *node_id] {
-    const auto& copies = zone_.nodes.get_node(node_id).kept_copies;
-    const auto found = copies.find(id);
-    return found == copies.end()
-               ? std::nullopt
-               : std::optional(std::tuple(found->second.history_id(), found->second.cutover_epoch(),
-                                          found->second.last_sequence()));
+  const NodeState& node = zone_.nodes.get_node(*node_id);
+  const pb::KeptCopy copy = node.kept_copies.at(id);
+  nodes_.get_channel(*node_id).push_discard(copy);
+  const auto is_discarded = [&node, copy, old_count = count_matching_copies(node, copy)] {
+    return count_matching_copies(node, copy) < old_count;
   };
   // The fence ends at once if the node has registered and has no lease yet.
-  nodes_.get_channel(*node_id).fence(id, [this, call, identify_copy, copy = identify_copy()](bool) {
-    wait_for_discard(call, [identify_copy, copy] { return identify_copy() != copy; });
-  });
+  nodes_.get_channel(*node_id).fence(
+      id, [this, call, is_discarded](bool) { wait_for_discard(call, is_discarded); });
 }
 
 void AdminService::wait_for_discard(const AdminCallPointer& call,

@@ -11,6 +11,7 @@
 #include "controller/volume_policy.h"
 #include "controller/volume_rules.h"
 #include "controller/zone_views.h"
+#include "protocol/kept_copy.h"
 
 namespace bulkhead {
 namespace {
@@ -53,6 +54,28 @@ bool has_kept_writes(const pb::KeptCopy& copy) {
          copy.reason() == pb::KeptCopy::OTHER_HISTORY;
 }
 
+std::size_t count_copies_with_kept_writes(const pb::KeptCopy& copy) {
+  return (has_kept_writes(copy) ? 1 : 0) +
+         std::ranges::count_if(copy.hidden_copies(), has_kept_writes);
+}
+
+// Returns whether the node's record has changed.
+bool update_kept_write_ids(NodeState& node) {
+  auto& recorded_ids = *node.record.mutable_kept_write_volume_ids();
+  std::vector<std::uint64_t> ids;
+  for (const auto& [id, copy] : node.kept_copies) {
+    // After a restart, a former member is unconfirmed until the members have answered again.
+    if (count_copies_with_kept_writes(copy) > 0 ||
+        (copy.reason() == pb::KeptCopy::UNCONFIRMED &&
+         std::ranges::binary_search(recorded_ids, copy.volume_id()))) {
+      ids.push_back(id);
+    }
+  }
+  if (std::ranges::equal(ids, recorded_ids)) return false;
+  recorded_ids.Assign(ids.begin(), ids.end());
+  return true;
+}
+
 }  // namespace
 
 bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is_first) {
@@ -70,7 +93,8 @@ bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is
     node.kept_copies[VolumeId(copy.volume_id())] = copy;
   }
   const bool has_replicas = node.find_former_replica() != nullptr || !node.unknown_ids.empty();
-  if (has_replicas == node.record.has_nonmember_replicas()) return false;
+  const bool have_ids_changed = update_kept_write_ids(node);
+  if (has_replicas == node.record.has_nonmember_replicas()) return have_ids_changed;
   node.record.set_has_nonmember_replicas(has_replicas);
   return true;
 }
@@ -79,10 +103,9 @@ void record_purged_copies(ZoneState& zone, const NodeState& node, const pb::Hear
   for (const VolumeId id : convert_integers<VolumeId>(heartbeat.unkept_volume_ids())) {
     const auto copy = node.kept_copies.find(id);
     const pb::VolumeRecord* pair = zone.volumes.find(id);
-    if (copy != node.kept_copies.end() && has_kept_writes(copy->second) && pair != nullptr &&
-        pair->is_deleted()) {
+    if (copy == node.kept_copies.end() || pair == nullptr || !pair->is_deleted()) continue;
+    for (std::size_t count = count_copies_with_kept_writes(copy->second); count > 0; --count)
       record_pair_event(zone, make_pair_event(pb::Event::COPY_PURGED, *pair, node.get_id()));
-    }
   }
 }
 
@@ -90,8 +113,8 @@ std::set<VolumeId> list_volumes_with_kept_writes(const ZoneState& zone) {
   std::set<VolumeId> ids;
   for (const auto& [node_id, node] : zone.nodes.get_nodes()) {
     if (node.record.is_replaced()) continue;
-    for (const auto& [id, copy] : node.kept_copies) {
-      const pb::VolumeRecord* pair = has_kept_writes(copy) ? zone.volumes.find(id) : nullptr;
+    for (const std::uint64_t id : node.record.kept_write_volume_ids()) {
+      const pb::VolumeRecord* pair = zone.volumes.find(VolumeId(id));
       if (pair != nullptr) ids.insert(get_owner_id(*pair));
     }
   }
@@ -197,6 +220,17 @@ Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::Volume
                       selector.server_name(), snapshot->label().name(), record->name());
   }
   return holder->get_id();
+}
+
+std::size_t count_matching_copies(const NodeState& node, const pb::KeptCopy& copy) {
+  const auto listed = node.kept_copies.find(VolumeId(copy.volume_id()));
+  if (listed == node.kept_copies.end()) return 0;
+  // A node has only one copy that is not set aside.
+  const auto is_match = [&](const pb::KeptCopy& other) {
+    return have_same_position(other, copy) || (!other.is_set_aside() && !copy.is_set_aside());
+  };
+  return (is_match(listed->second) ? 1 : 0) +
+         std::ranges::count_if(listed->second.hidden_copies(), is_match);
 }
 
 }  // namespace bulkhead

@@ -16,7 +16,7 @@ bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is
 // Call before update_kept_copies(). Records an event for each copy with writes that the members
 // lacked, if a purge has deleted it.
 void record_purged_copies(ZoneState& zone, const NodeState& node, const pb::Heartbeat& heartbeat);
-// The volumes that have such a copy. Only their owner may purge them.
+// The volumes that have such a copy, also on a node that is down. Only their owner may purge them.
 std::set<VolumeId> list_volumes_with_kept_writes(const ZoneState& zone);
 
 // Adds the copies of the volume's pairs that the nodes have reported in this term, the newest
@@ -32,5 +32,8 @@ Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
 // that has none.
 Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::VolumeRecord* record,
                             const pb::CopySelector& selector);
+// The node's reported copies that may be `copy`, also if it has since been hidden, set aside or
+// written. A discard has succeeded once this count has fallen.
+std::size_t count_matching_copies(const NodeState& node, const pb::KeptCopy& copy);
 
 }  // namespace bulkhead

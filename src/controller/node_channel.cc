@@ -63,7 +63,12 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
       *registered.add_absent_peers() = *std::move(absence);
     has_any_peer_moved |= peer.record.has_moved();
   }
-  if (!has_moved && !has_any_peer_moved && zone_.volumes.has_current_versions(registration)) return;
+  // A controller of an earlier release may have sent the current version without its summary.
+  const bool may_lack_summaries = registration.feature_level() < to_number(FeatureLevel::kLevel3);
+  if (!has_moved && !has_any_peer_moved && !may_lack_summaries &&
+      zone_.volumes.has_current_versions(registration)) {
+    return;
+  }
 
   absl::btree_map<VolumeId, std::uint64_t> known_versions;
   for (const VolumeId id : usage.volume_ids)
@@ -77,6 +82,7 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
     if (record == nullptr && zone_.volumes.find(id) == nullptr) node.unknown_ids.insert(id);
     if (record == nullptr) continue;
     if (is_member(*record, node_id_) && known_version == record->version() && !has_moved &&
+        !(may_lack_summaries && record->has_snapshots()) &&
         !zone_.nodes.get_node(get_peer_id(*record, node_id_)).record.has_moved()) {
       continue;
     }
@@ -89,7 +95,7 @@ void NodeChannel::close() {
   last_lease_.reset();
   flush_timer_.stop();
   unsent_volume_ids_.clear();
-  unsent_discarded_ids_.clear();
+  unsent_discarded_copies_.clear();
   unsent_hints_.clear();
   unsent_peer_ids_.clear();
   unsent_origin_requests_.clear();
@@ -108,9 +114,9 @@ void NodeChannel::push_config(VolumeId id) {
   schedule_flush();
 }
 
-void NodeChannel::push_discard(VolumeId id) {
-  push_config(id);
-  if (connection_ != nullptr) unsent_discarded_ids_.insert(id);
+void NodeChannel::push_discard(const pb::KeptCopy& copy) {
+  push_config(VolumeId(copy.volume_id()));
+  if (connection_ != nullptr) unsent_discarded_copies_.push_back(copy);
 }
 
 void NodeChannel::push_hint(const pb::VolumeConfig& hint) {
@@ -162,7 +168,13 @@ void NodeChannel::push_absence(NodeId peer_id) {
 }
 
 void NodeChannel::push_feature_level() {
-  if (connection_ != nullptr) send_update();
+  if (connection_ == nullptr) return;
+  // Below feature level 3, a large config has no snapshot summary.
+  for (const VolumeId id : zone_.volumes.get_node_usage(node_id_).volume_ids) {
+    const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
+    if (record != nullptr && record->has_snapshots()) unsent_volume_ids_.insert(id);
+  }
+  send_update();
 }
 
 void NodeChannel::schedule_flush() {
@@ -219,8 +231,12 @@ void NodeChannel::send_update() {
     update.Clear();
   }
   update.set_number(++sent_update_number_);
-  for (const VolumeId id : std::exchange(unsent_discarded_ids_, {})) {
-    update.add_discarded_volume_ids(id);
+  for (pb::KeptCopy& copy : std::exchange(unsent_discarded_copies_, {})) {
+    if (zone_.feature_level >= FeatureLevel::kLevel3) {
+      *update.add_discarded_copies() = std::move(copy);
+    } else {
+      update.add_discarded_volume_ids(copy.volume_id());
+    }
   }
   for (auto& [id, hint] : std::exchange(unsent_hints_, {})) {
     if (hint) {

@@ -32,8 +32,8 @@ class NodeChannel {
 
   // Sends the volume's record as this node may see it, batched with other pushes.
   void push_config(VolumeId id);
-  // See ConfigUpdate.discarded_volume_ids.
-  void push_discard(VolumeId id);
+  // See ConfigUpdate.discarded_copies.
+  void push_discard(const pb::KeptCopy& copy);
   // See ConfigUpdate.hints. Each replaces an unsent hint or release of the volume.
   void push_hint(const pb::VolumeConfig& hint);
   void push_hint_release(VolumeId id);
@@ -95,7 +95,7 @@ class NodeChannel {
 
   Connection* connection_ = nullptr;
   absl::btree_set<VolumeId> unsent_volume_ids_;
-  absl::btree_set<VolumeId> unsent_discarded_ids_;
+  std::vector<pb::KeptCopy> unsent_discarded_copies_;
   std::map<VolumeId, std::optional<pb::VolumeConfig>> unsent_hints_;  // Empty for a release.
   absl::btree_set<NodeId> unsent_peer_ids_;
   std::vector<pb::OriginRequest> unsent_origin_requests_;

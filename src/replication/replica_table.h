@@ -112,9 +112,10 @@ class ReplicaTable {
   void record_member_report(Replica& replica, NodeId member_id, MemberReport report);
   void record_supplied_block(Replica& replica);
   void forget_member_report(PairId id, NodeId member_id);
-  // On an operator's order. Deletes the data of a former member, of a stale member, or of a copy
-  // that is set aside.
+  // On an operator's order. Deletes the data of a former member or of a stale member.
   void discard_kept_copy(PairId id);
+  // On an operator's order. Deletes the pair's newest copy that is set aside, which must exist.
+  void discard_set_aside_copy(PairId id);
   // Clones its data, see SetAsideCopies. Fails with kResourceExhausted.
   Status set_replica_aside(const Replica& replica);
   // Deletes what a candidate has set aside, once this node's member has every block again. After a

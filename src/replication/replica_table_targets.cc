@@ -218,11 +218,11 @@ void ReplicaTable::discard_kept_copy(PairId id) {
                                !replica->is_intact() && !replica->get_record().is_partial();
   if (is_stale_member && reuses_kept_copies_) {
     spdlog::warn("volume {}: an operator has discarded this stale replica", format_volume_id(id));
-    return clear_stale_member(*replica);
+    clear_stale_member(*replica);
   }
-  // The controller hears of a copy that is set aside only while the replica is no kept copy.
-  if (set_aside_copies_.find_copy(id) == nullptr || (replica != nullptr && replica->is_kept_copy()))
-    return;
+}
+
+void ReplicaTable::discard_set_aside_copy(PairId id) {
   spdlog::warn("volume {}: an operator has discarded the copy that was set aside",
                format_volume_id(id));
   set_aside_copies_.delete_copy(id);

@@ -278,8 +278,13 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
   for (const std::uint64_t id : update.discarded_volume_ids()) {
     replicas_.discard_kept_copy(PairId(id));
   }
+  for (const pb::KeptCopy& copy : update.discarded_copies()) {
+    kept_copies_.discard_listed_copy(copy);
+    update_replica(PairId(copy.volume_id()));
+  }
   handlers_.on_update(update);
   const bool is_awaited = !update.configs().empty() || !update.discarded_volume_ids().empty() ||
+                          !update.discarded_copies().empty() ||
                           (update.down_node_ids().empty() && update.up_node_ids().empty());
   run_after_flush([this, number = update.number(), is_awaited] {
     applied_update_number_ = number;

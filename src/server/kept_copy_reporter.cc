@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "protocol/kept_copy.h"
+
 namespace bulkhead {
 namespace {
 
@@ -34,22 +36,34 @@ pb::KeptCopy describe_copy(const pb::ReplicaRecord& record, bool is_member, Sequ
   return copy;
 }
 
+pb::KeptCopy describe_set_aside_copy(const SetAsideCopies::Copy& set_aside) {
+  pb::KeptCopy copy = describe_copy(
+      set_aside.record, /*is_member=*/false, set_aside.last_sequence,
+      set_aside.has_other_history() ? pb::KeptCopy::OTHER_HISTORY : pb::KeptCopy::LATER_WRITES);
+  copy.set_size_bytes(set_aside.record.config().size_bytes());
+  copy.set_is_set_aside(true);
+  return copy;
+}
+
 // The controller lists one copy for each node. The replica goes first, since it can be promoted.
 std::optional<pb::KeptCopy> find_kept_copy(ReplicaTable& replicas, PairId id) {
+  pb::KeptCopy copy;
+  const SetAsideCopies::Copy* listed_set_aside = nullptr;
   if (const Replica* replica = replicas.find_replica(id);
       replica != nullptr && replica->is_kept_copy()) {
-    pb::KeptCopy copy = describe_copy(replica->get_record(), replica->is_member(),
-                                      replica->get_stored().last_sequence, derive_reason(*replica));
+    copy = describe_copy(replica->get_record(), replica->is_member(),
+                         replica->get_stored().last_sequence, derive_reason(*replica));
     copy.set_size_bytes(replica->get_stored().size);
-    return copy;
+  } else {
+    listed_set_aside = replicas.get_set_aside_copies().find_copy(id);
+    if (listed_set_aside == nullptr) return std::nullopt;
+    copy = describe_set_aside_copy(*listed_set_aside);
   }
-  const SetAsideCopies::Copy* set_aside = replicas.get_set_aside_copies().find_copy(id);
-  if (set_aside == nullptr) return std::nullopt;
-  pb::KeptCopy copy = describe_copy(
-      set_aside->record, /*is_member=*/false, set_aside->last_sequence,
-      set_aside->has_other_history() ? pb::KeptCopy::OTHER_HISTORY : pb::KeptCopy::LATER_WRITES);
-  copy.set_size_bytes(set_aside->record.config().size_bytes());
-  copy.set_is_set_aside(true);
+  const auto [first, last] = replicas.get_set_aside_copies().get_copies().equal_range(id);
+  for (auto entry = first; entry != last; ++entry) {
+    if (&entry->second != listed_set_aside)
+      *copy.add_hidden_copies() = describe_set_aside_copy(entry->second);
+  }
   return copy;
 }
 
@@ -66,6 +80,16 @@ bool KeptCopyReporter::update_replica(PairId id) {
   }
   unreported_ids_.insert(id);
   return true;
+}
+
+void KeptCopyReporter::discard_listed_copy(const pb::KeptCopy& copy) {
+  const PairId id(copy.volume_id());
+  const std::optional<pb::KeptCopy> listed = find_kept_copy(replicas_, id);
+  if (!listed || listed->is_set_aside() != copy.is_set_aside() ||
+      !have_same_position(*listed, copy)) {
+    return;
+  }
+  copy.is_set_aside() ? replicas_.discard_set_aside_copy(id) : replicas_.discard_kept_copy(id);
 }
 
 void KeptCopyReporter::restart_session() {

@@ -15,6 +15,8 @@ class KeptCopyReporter {
 
   // Returns whether the controller has not heard of the replica's present state.
   bool update_replica(PairId id);
+  // Does nothing unless this node still lists `copy`, so a repeated order deletes no other one.
+  void discard_listed_copy(const pb::KeptCopy& copy);
   // The first heartbeat of a session lists every copy.
   void restart_session();
   void fill_heartbeat(pb::Heartbeat& heartbeat);

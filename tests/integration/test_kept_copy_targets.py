@@ -198,6 +198,16 @@ def test_one_of_several_copies_on_a_server_must_be_selected(shared_cluster, tmp_
             cli.run(*command, "--epoch", 2)
             assert selectors.pop() == {
                 "server": "s", "segment": 0, "member_epoch": 2, "last_sequence": 7}
+
+        copies[:] = [{**copies[0], "segment": index, "hidden_copy_count": 1} for index in (0, 1)]
+        volume["segments"] *= 2
+        for action in ("promote", "discard-copy"):
+            command = ("volume", action, volume["id"], "--from", "s", "--accept-data-loss")
+            assert "--segment 0 or --segment 1" in cli.run_failing(*command)
+            assert not selectors
+            cli.run(*command, "--segment", 1)
+            assert selectors.pop() == {
+                "server": "s", "segment": 1, "member_epoch": 5, "last_sequence": 9}
         listener.shutdown()
 
 

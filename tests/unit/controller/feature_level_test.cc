@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "controller/etcd_keys.h"
+#include "controller/snapshot_summary.h"
 #include "protocol/error.h"
 #include "tests/unit/controller/snapshot_zone.h"
 
@@ -110,6 +112,54 @@ TEST_F(SnapshotZoneTest, DeletionOfASnapshotOutlivesEtcdAtLevel2) {
   lose_etcd(backup);
   ASSERT_EQ(get_zone_status().feature_level(), 2);
   EXPECT_TRUE(get_record(id).snapshots().entries().empty());
+}
+
+class SummaryUpgradeTest : public SnapshotZoneTest {
+ protected:
+  // Leaves a zone of level 2, whose volume has had a snapshot.
+  void SetUp() override {
+    std::vector<Etcd::Entry> entries = read_all_keys();
+    std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("2");
+    for (FakeNode& node : nodes_) node.feature_level = 2;
+    roll_back_etcd(entries);
+    world_.run_for(10s);
+    id_ = create_volume("v");
+    for (const std::uint64_t node_id : {1, 2}) hold_snapshot(node_id, id_);
+    world_.run_for(1s);
+    ASSERT_TRUE(get_member_config().has_snapshot_summary());
+  }
+  pb::VolumeConfig& get_member_config() { return get_node(NodeId(1)).configs.at(id_); }
+
+  VolumeId id_;
+};
+
+TEST_F(SummaryUpgradeTest, RegistrationAddsTheSummaryToAnUnchangedConfig) {
+  get_member_config().clear_snapshot_summary();
+  get_node(NodeId(1)).reconnect();
+  world_.run_for(1s);
+  ASSERT_EQ(get_node(NodeId(1)).last_registered.configs_size(), 1);
+  EXPECT_TRUE(get_node(NodeId(1)).last_registered.configs(0).has_snapshot_summary());
+}
+
+TEST_F(SummaryUpgradeTest, RiseOfTheLevelAddsTheSummaryToAnUnchangedConfig) {
+  get_member_config().clear_snapshot_summary();
+  sim::Process placement(world_, {Role::kPlacement, "a", "p"});
+  sim::SimEtcd placement_etcd(placement, etcd_);
+  const FeatureLevelMonitor monitor(
+      placement, placement_etcd, std::string(kPlacementSupportPrefix) + "p", [](FeatureLevel) {});
+  world_.run_for(10s);
+  ASSERT_EQ(get_node(NodeId(1)).feature_level, 3);
+  EXPECT_TRUE(get_member_config().has_snapshot_summary());
+}
+
+// A known issue.
+TEST_F(SummaryUpgradeTest, LargeConfigIsExpectedToLackTheSummaryAtLevel2) {
+  pb::VolumeRecord record = get_record(id_);
+  for (std::uint64_t index = 0; index < 400; ++index)
+    record.mutable_snapshots()->add_deleted_ids((std::uint64_t{1} << 60) + index);
+  pb::VolumeConfig config;
+  fill_stored_config(get_leader().controller.get_term()->get_zone(), record, config);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(config.has_snapshot_summary()), "has_snapshot_summary");
 }
 
 TEST_F(FeatureLevelTest, RebuildWithoutReportsAsksForARetryAndNotForAnUpgrade) {

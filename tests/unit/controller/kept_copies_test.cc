@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "controller/kept_copies.h"
 #include "controller/removed_members.h"
 #include "controller/snapshot_rules.h"
 #include "tests/unit/controller/test_zone.h"
@@ -32,6 +33,9 @@ class KeptCopiesTest : public ZoneTest {
   std::vector<NodeId> list_holder_ids() {
     const ZoneState& zone = get_leader().controller.get_term()->get_zone();
     return list_possible_holder_ids(zone, *zone.volumes.find(id_));
+  }
+  std::set<VolumeId> list_unpurgeable_ids() {
+    return list_volumes_with_kept_writes(get_leader().controller.get_term()->get_zone());
   }
   // Empty if the removal succeeds.
   std::string try_remove_server(const std::string& name) {
@@ -195,11 +199,69 @@ TEST_F(KeptCopiesTest, DiscardSucceedsIfTheServerThenListsAnOlderCopy) {
   keep_copy(NodeId(3), id_, 7);
   auto& node = get_node(NodeId(3));
   node.older_copies = node.kept_copies;
+  node.older_copies[id_].set_is_set_aside(true);
   node.kept_copies[id_].set_history_id(5);
   world_.run_for(1s);
   EXPECT_EQ(get_code(kDiscard), StatusCode::kOk);
   ASSERT_TRUE(node.kept_copies.contains(id_));
   EXPECT_EQ(node.kept_copies[id_].history_id(), 0);
+}
+
+TEST_F(KeptCopiesTest, RepeatedDiscardLeavesTheOlderCopy) {
+  keep_copy(NodeId(3), id_, 2);
+  FakeNode& node = get_node(NodeId(3));
+  node.older_copies = node.kept_copies;
+  node.older_copies[id_].set_is_set_aside(true);
+  keep_copy(NodeId(3), id_, 7);
+  node.process.pause();
+  start_call(kDiscard);
+  world_.run_for(50ms);
+  world_.schedule(50ms, [&node] { node.process.resume(); });
+  EXPECT_EQ(get_code(kDiscard), StatusCode::kOk);
+  world_.run_for(1s);
+  ASSERT_TRUE(node.kept_copies.contains(id_));
+  EXPECT_EQ(node.kept_copies[id_].last_sequence(), 2);
+}
+
+TEST_F(KeptCopiesTest, DiscardFailsIfAnotherCopyHasHiddenTheSelectedOne) {
+  pb::KeptCopy& listed = get_node(NodeId(3)).kept_copies[id_];
+  listed.set_is_set_aside(true);
+  keep_copy(NodeId(3), id_, 7);
+  const pb::KeptCopy set_aside = listed;
+  *listed.add_hidden_copies() = set_aside;
+  listed.set_is_set_aside(false);
+  listed.set_last_sequence(9);
+  EXPECT_NE(get_code(kDiscard), StatusCode::kOk);
+  EXPECT_TRUE(get_node(NodeId(3)).kept_copies.contains(id_));
+}
+
+TEST_F(KeptCopiesTest, HiddenCopyPreventsAnAutomaticPurge) {
+  keep_copy(NodeId(3), id_, 7);
+  EXPECT_THAT(list_unpurgeable_ids(), testing::IsEmpty());
+  get_node(NodeId(3)).kept_copies[id_].add_hidden_copies()->set_reason(pb::KeptCopy::OTHER_HISTORY);
+  world_.run_for(1s);
+  EXPECT_THAT(list_unpurgeable_ids(), testing::ElementsAre(id_));
+}
+
+TEST_F(KeptCopiesTest, CopyOnAServerThatIsDownPreventsAnAutomaticPurgeInTheNextTerm) {
+  get_node(NodeId(3)).kept_copies[id_].set_reason(pb::KeptCopy::LATER_WRITES);
+  keep_copy(NodeId(3), id_, 7);
+  get_node(NodeId(3)).kept_copies[id_].set_reason(pb::KeptCopy::UNCONFIRMED);  // After a restart.
+  world_.run_for(1s);
+  crash_nodes({3});
+  replace_leader();
+  world_.run_for(5s);
+  EXPECT_THAT(list_unpurgeable_ids(), testing::ElementsAre(id_));
+  force_removal(NodeId(3));
+  EXPECT_THAT(list_unpurgeable_ids(), testing::IsEmpty());
+}
+
+TEST_F(KeptCopiesTest, DiscardAllowsAnAutomaticPurgeAgain) {
+  get_node(NodeId(3)).kept_copies[id_].set_reason(pb::KeptCopy::LATER_WRITES);
+  keep_copy(NodeId(3), id_, 7);
+  ASSERT_THAT(list_unpurgeable_ids(), testing::ElementsAre(id_));
+  ASSERT_EQ(get_code(kDiscard), StatusCode::kOk);
+  EXPECT_THAT(list_unpurgeable_ids(), testing::IsEmpty());
 }
 
 TEST_F(KeptCopiesTest, ServerThatKeptACopyOfAnUnknownVolumeIsNotRemoved) {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/etcd_keys.h"
+#include "protocol/kept_copy.h"
 #include "protocol/timing.h"
 
 namespace bulkhead {
@@ -137,7 +138,13 @@ void FakeNode::handle_frame(const Frame& frame) {
     hints[VolumeId(hint.volume_id())] = hint;
   for (const std::uint64_t id : message.update().released_hint_ids()) hints.erase(VolumeId(id));
   apply_configs(message.update().configs());
-  for (const std::uint64_t id : message.update().discarded_volume_ids()) {
+  auto discarded_ids = message.update().discarded_volume_ids();
+  for (const pb::KeptCopy& copy : message.update().discarded_copies()) {
+    const auto listed = kept_copies.find(VolumeId(copy.volume_id()));
+    if (listed != kept_copies.end() && have_same_position(listed->second, copy))
+      discarded_ids.Add(copy.volume_id());
+  }
+  for (const std::uint64_t id : discarded_ids) {
     kept_copies.erase(VolumeId(id));
     if (!kept_copies.insert(older_copies.extract(VolumeId(id))).inserted)
       unkept_ids_.emplace_back(id);

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "server/kept_copy_reporter.h"
 #include "tests/unit/server/scripted_zone.h"
 
 namespace bulkhead {
@@ -419,10 +420,41 @@ TEST_F(LastResortTargetTest, CopyWithLaterWritesIsSetAsideUntilItIsDiscarded) {
   world.run_for(2s);
   EXPECT_EQ(read_set_aside_block(1), 'b');
 
-  get_table(1).discard_kept_copy(kVolumeId);
+  get_table(1).discard_set_aside_copy(kVolumeId);
   world.run_for(1s);
   EXPECT_EQ(get_table(1).compute_reserved_bytes(), kVolumeSize);
   EXPECT_EQ(read_value(successor, kFirstBlock), 'c');
+}
+
+TEST_F(LastResortTargetTest, RepeatedDiscardOfAFormerMemberLeavesTheCopyThatIsSetAside) {
+  strand_write_on_mirror();
+  remirror(0, 2);
+  kill_server(2);
+  start_server(1);
+  remirror(0, 1);
+  kill_server(1);
+  remirror(0, 3);
+  kill_server(3);
+  start_server(1);
+  world.run_for(5s);
+  KeptCopyReporter reporter(get_table(1));
+  const auto get_listed_copy = [&reporter] {
+    reporter.update_replica(kVolumeId);
+    pb::Heartbeat heartbeat;
+    reporter.fill_heartbeat(heartbeat);
+    return heartbeat.kept_copies().at(0);
+  };
+  const pb::KeptCopy former_member = get_listed_copy();
+  ASSERT_FALSE(former_member.is_set_aside());
+  ASSERT_EQ(former_member.hidden_copies_size(), 1);
+  EXPECT_EQ(former_member.hidden_copies(0).reason(), pb::KeptCopy::LATER_WRITES);
+
+  reporter.discard_listed_copy(former_member);
+  EXPECT_EQ(find_replica(1), nullptr);
+  reporter.discard_listed_copy(former_member);
+  ASSERT_EQ(read_set_aside_block(1), 'b');
+  reporter.discard_listed_copy(get_listed_copy());
+  EXPECT_EQ(read_set_aside_block(1), std::nullopt);
 }
 
 TEST_F(LastResortTargetTest, CopyThatIsSetAsideOutlivesTheReplicaButNotTheVolume) {
