@@ -1,7 +1,8 @@
+#include "controller/kept_copies.h"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "controller/kept_copies.h"
 #include "controller/removed_members.h"
 #include "controller/snapshot_rules.h"
 #include "tests/unit/controller/test_zone.h"
