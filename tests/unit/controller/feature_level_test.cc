@@ -126,6 +126,8 @@ class SummaryUpgradeTest : public SnapshotZoneTest {
     id_ = create_volume("v");
     for (const std::uint64_t node_id : {1, 2}) hold_snapshot(node_id, id_);
     world_.run_for(1s);
+    reports_.clear();  // A report may be answered with the config.
+    world_.run_for(5s);
     ASSERT_TRUE(get_member_config().has_snapshot_summary());
   }
   pb::VolumeConfig& get_member_config() { return get_node(NodeId(1)).configs.at(id_); }
