@@ -247,7 +247,7 @@ std::string format_explanation(const json& explanation) {
   const json& volume = explanation.at("volume");
   std::string text = format_health(volume);
   if (const json activity = volume.value("activity", json::object());
-      activity.value("is_throttled", false)) {
+      activity.value("is_throttled", false) && !format_limits(volume.at("limits")).empty()) {
     text += fmt::format(
         "Its I/O limits hold it back ({}): a request waits {:.0f} ms for them on average.\n"
         "  bulkhead volume set-limits {} --iops COUNT --bandwidth RATE\n",
