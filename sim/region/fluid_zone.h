@@ -26,6 +26,7 @@ struct ZoneOptions {
   std::size_t nodes_per_server = 1;  // `server_count` and the two figures above are then of nodes.
   // Whether the servers say that a relay may serve their writers. None ever does in this model.
   bool is_relay_possible = false;
+  bool has_snapshots = false;  // They pin nothing, but a nearly full server reports low space.
   placement::Policy policy;
   placement::Settings settings;
 };

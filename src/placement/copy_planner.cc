@@ -382,8 +382,12 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
   switch (task.move->reason) {
     case MoveReason::kStandby:
       return node.rack != replaced.rack;  // It serves whichever member survives.
-    case MoveReason::kGatherSpare:
-      return node.kept_free_bytes == 0;
+    case MoveReason::kGatherSpare: {
+      const ReportedReplica* replica = replaced.find_replica(task.pair_id);
+      return node.kept_free_bytes == 0 && replica != nullptr &&
+             node.get_room_for(task.pair_id) >=
+                 replica->get_occupied_bytes() + zone_.get_gathering_margin(node);
+    }
     case MoveReason::kRebalance:
       return node.kept_free_bytes == 0 &&
              node.space.get_utilization() <=

@@ -330,7 +330,9 @@ std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
     const Node& target = zone_.get_node(index);
     if (index == get_first_pool_node(index) && index != pool.front() &&
         (reason == MoveReason::kMakeRoom || target.kept_free_bytes == 0)) {
-      targets.emplace_back(free_bytes, &target);
+      const std::uint64_t margin =
+          reason == MoveReason::kMakeRoom ? 0 : zone_.get_gathering_margin(target);
+      targets.emplace_back(subtract_saturating(free_bytes, margin), &target);
     }
     if (targets.size() == kMaxInspectedCount) break;
   }

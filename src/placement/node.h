@@ -161,7 +161,7 @@ struct Node {
   }
   // Whether it could take the replica without running low on space for snapshots itself.
   [[nodiscard]] bool keeps_snapshot_room(PairId pair_id, std::uint64_t size_bytes) const {
-    return get_room_for(pair_id) >= size_bytes + space.get_capacity() / 20;
+    return get_room_for(pair_id) >= size_bytes + space.get_snapshot_margin();
   }
   // What a copy to this node would send, from a source with these figures.
   [[nodiscard]] std::uint64_t estimate_missing_bytes(PairId pair_id, std::uint64_t stored_bytes,

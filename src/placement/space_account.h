@@ -47,6 +47,10 @@ class SpaceAccount {
   std::uint64_t release(PairId pair_id);
 
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_bytes_; }
+  // The free space of the whole disk that keeps its nodes from reporting low space for snapshots.
+  [[nodiscard]] std::uint64_t get_snapshot_margin() const {
+    return pool_node_count_ * capacity_bytes_ / 20;
+  }
   // Unreserved standbys count as free, because they are evicted on demand.
   [[nodiscard]] std::uint64_t get_used_bytes() const {
     return provisioned_bytes_ + reserved_bytes_;

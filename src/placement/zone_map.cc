@@ -132,6 +132,7 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   }
   node.space.apply_report(report, now);
   node.is_snapshot_space_low = report.is_snapshot_space_low();
+  was_snapshot_space_low_ |= node.is_snapshot_space_low;
   changed_pair_ids_.clear();
   if (report.has_inventory()) apply_inventory(node, report.inventory(), now);
   replace_copies(node, node.candidates, candidate_holders_, report.candidates());

@@ -114,6 +114,11 @@ class ZoneMap {
   }
   // The part of the free space that is on slow nodes, and grows as they are evacuated.
   [[nodiscard]] std::uint64_t get_slow_free_bytes() const { return slow_free_bytes_; }
+  // What gathering spare room leaves free on its targets. Otherwise a target with snapshots would
+  // move a volume back into that room. Only a report of low space shows that a zone has snapshots.
+  [[nodiscard]] std::uint64_t get_gathering_margin(const Node& target) const {
+    return was_snapshot_space_low_ ? target.space.get_snapshot_margin() : 0;
+  }
 
   // Of all registered nodes, up or not.
   [[nodiscard]] std::uint64_t get_bandwidth() const { return bandwidth_; }
@@ -162,6 +167,7 @@ class ZoneMap {
   FreeIndex free_index_;
   std::uint64_t free_bytes_ = 0;
   std::uint64_t slow_free_bytes_ = 0;
+  bool was_snapshot_space_low_ = false;  // On any node, during this leader's term.
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t bandwidth_ = 0;
   bool is_failure_correlated_ = false;

@@ -231,6 +231,28 @@ TEST_F(MovesTest, SpareIsGatheredFromVolumesAboveTheAverageFreeSpace) {
   EXPECT_EQ(get_copied_bytes(), copied_bytes);
 }
 
+TEST_F(MovesTest, GatheringAndSnapshotSpaceDoNotUndoEachOther) {
+  constexpr std::uint64_t kUnit = 64 * kMiB;
+  options_.server_capacity = 124 * kUnit;
+  options_.has_snapshots = true;
+  options_.settings.is_standby_enabled = false;
+  auto& zone = create_zone();
+  create_volumes(1, 40 * kUnit);
+  create_volumes(28, 20 * kUnit);
+  zone.run_for(seconds(400));
+  const double copied_bytes = get_copied_bytes();
+  zone.run_for(seconds(400));
+  EXPECT_EQ(get_copied_bytes(), copied_bytes);
+}
+
+TEST(SnapshotRoomTest, MarginIsAPartOfTheWholeDisk) {
+  Node node;
+  node.space.set_capacity(16 * kGiB);
+  node.space.set_pool(/*node_count=*/4, 16 * kGiB, 16 * kGiB);
+  EXPECT_TRUE(node.keeps_snapshot_room(PairId(1), 44 * kGiB));
+  EXPECT_FALSE(node.keeps_snapshot_room(PairId(1), 46 * kGiB));
+}
+
 TEST_F(MovesTest, SpareIsGatheredSoThatALargeVolumeIsCopiedAtOnce) {
   options_.server_count = 24;
   options_.settings.is_standby_enabled = false;
