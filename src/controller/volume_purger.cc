@@ -300,6 +300,27 @@ void VolumePurger::select_for_fetches(PurgeSelector& selector) const {
   }
 }
 
+// Whether a server that is down or in maintenance is a member of `pair`, or has room for its copy.
+bool VolumePurger::has_absent_target(const pb::VolumeRecord& pair, std::uint64_t size_bytes,
+                                     const std::set<std::string_view>& source_racks) const {
+  for (const auto& [id, node] : zone_.nodes.get_nodes()) {
+    const std::string& server_name = node.get_member().server_name();
+    const pb::NodeDescription& description = node.record.description();
+    if ((node.is_up() && !excluded_servers_.contains(server_name)) ||
+        !zone_.nodes.is_in_service(id) || draining_servers_.contains(server_name) ||
+        source_racks.contains(description.rack())) {
+      continue;
+    }
+    const std::vector<NodeId> pool_ids = list_pool_ids(id, description);
+    std::uint64_t needed_bytes = size_bytes;
+    for (const NodeId pool_id : pool_ids)
+      needed_bytes += zone_.volumes.get_node_usage(pool_id).allocated_bytes;
+    if (is_member(pair, id) || needed_bytes <= pool_ids.size() * description.capacity_bytes())
+      return true;
+  }
+  return false;
+}
+
 void VolumePurger::select_for_copies(PurgeSelector& selector, bool is_for_deleted_volumes) const {
   for (const pb::RecoveryEntry& entry : status_.entries()) {
     const pb::VolumeRecord* pair = zone_.volumes.find(VolumeId(entry.volume_id()));
@@ -329,8 +350,12 @@ void VolumePurger::select_for_copies(PurgeSelector& selector, bool is_for_delete
           std::max(size_bytes, zone_.snapshot_usages.get_node_spaces().get_releasable_bytes(
                                    *pair, NodeId(pair->primary_node_id())));
     }
+    // These delay no writer, which would ignore the spread group, so they await a server's return.
+    const bool can_wait =
+        is_for_deleted_volumes || entry.purpose() == "drain" || entry.reason() == "spread_group";
+    if (can_wait && has_absent_target(*pair, size_bytes, source_racks)) continue;
     selector.set_volume(*volume);
-    // A copy that fits nowhere selects nothing. A deleted volume may wait for a server's return.
+    // A copy that fits nowhere selects nothing.
     if (!is_for_deleted_volumes) {
       if (selector.add_copy(VolumeId(pair->volume_id()), size_bytes, source_racks) &&
           entry.reason() == "space_reserved") {

@@ -75,6 +75,8 @@ class VolumePurger {
   void purge_expired_volumes();
   void poll_recovery();
   void purge_for_waiters();
+  [[nodiscard]] bool has_absent_target(const pb::VolumeRecord& pair, std::uint64_t size_bytes,
+                                       const std::set<std::string_view>& source_racks) const;
   void select_for_copies(PurgeSelector& selector, bool is_for_deleted_volumes) const;
   void select_for_writes(PurgeSelector& selector) const;
   void select_for_fetches(PurgeSelector& selector) const;

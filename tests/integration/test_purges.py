@@ -188,6 +188,37 @@ def test_drain_does_not_wait_for_a_deleted_volume_of_a_spread_group(start_cluste
     assert list_deleted_names(cluster) == {"other"}
 
 
+@pytest.mark.parametrize("deleted_name, spread_group, absence", [
+    ("blocker", "db", "restart"), ("drained", "db", "maintenance"), ("drained", None, "restart")])
+def test_drain_purges_nothing_while_its_target_is_absent(
+        start_cluster, deleted_name, spread_group, absence):
+    """The spread group, or else a lack of space, excludes all targets but the absent one."""
+    target = "a-server-5"
+    cluster = start_cluster(servers_per_zone=5, server_capacity="64MiB")
+    disable_optional_copies(cluster)
+    options = ["--spread-group", spread_group] if spread_group else []
+    size = MIB if spread_group else 40 * MIB
+    for name, servers in (("drained", SERVERS[:2]), ("blocker", SERVERS[2:])):
+        with limit_placement(cluster, servers):
+            cluster.cli.run("volume", "create", name, "--zone", "a", "--size", size, *options)
+    cluster.cli.run("volume", "delete", deleted_name)
+    if absence == "restart":
+        cluster.stop_processes(target)
+    else:
+        cluster.cli.run("server", "maintenance", target, "--zone", "a", "--restart-only")
+    time.sleep(REPORT_SECONDS)
+    cluster.cli.run("server", "drain", SERVERS[0], "--zone", "a", "--no-wait")
+    time.sleep(2 * REPORT_SECONDS)
+    assert list_deleted_names(cluster) == {deleted_name}
+    if absence == "restart":
+        cluster.start_processes(target)
+    else:
+        cluster.cli.run("server", "resume", target, "--zone", "a")
+    wait_until(lambda: list_servers(cluster)[SERVERS[0]]["provisioned_bytes"] == 0,
+               "the drain has finished", 60)
+    assert list_deleted_names(cluster) == {deleted_name}
+
+
 def create_with_standby(cluster, name, size, standby):
     return cluster.cli.run("volume", "create", name, "--zone", "a", "--size", size,
                            "--standby", standby)
