@@ -14,6 +14,6 @@
 
 **Other operations.** A resize, a clone and a create commit their space at once and keep no request while they wait for a peer. A snapshot compares the whole disk's unreserved space with a threshold. None of them needed a change.
 
-**Cost.** On a disk with several shards that has room for only one of two concurrent reverts, both can be refused. A request lasts 5 s, so a revert can be refused, or cause a purge, for that long after another one's attempt has ended.
+**Cost.** On a disk with several shards that has room for only one of two concurrent reverts, both can be refused. At first, [a refused revert kept its space](refused-revert-kept-its-space.md) for 5 s.
 
 **Tests.** `test_revert_purges_a_deleted_volume` with two shards, which passed in 30 of 30 clusters. `test_revert_of_segments_that_fit_only_separately_changes_nothing`, whose two cases were still pending after 120 s without the fix. `SpacePoolTest.GrantedRequestKeepsItsSpaceAgainstAnEarlierShard` and `ShardLearnsTheOtherShardsDemandsOfTheSameAttempt`.

@@ -16,6 +16,8 @@ constexpr std::uint64_t kMaxExtraGrant = 32 * kMiB;
 constexpr std::uint64_t kExtraGrantDivisor = 256;
 constexpr std::uint64_t kExtraGrantPercent = 1;
 constexpr Duration kIdleGrantInterval = std::chrono::milliseconds(500);
+// A withdrawal renews the requests of the other reverts that were checked within this time.
+constexpr Duration kRevertRequestLifetime = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -59,8 +61,8 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_own_revert(
   const pb::HeldSnapshot* held =
       replicas_.get_snapshots().find_snapshot({replica.get_id(), SnapshotId(record.snapshot_id())});
   if (held != nullptr && held->is_damaged()) return pb::SNAPSHOT_NOT_HELD;
+  Account& account = get_account(replica);  // First, because it may withdraw an earlier request.
   const pb::SnapshotRefusal refusal = replicas_.check_revert(replica, record);
-  Account& account = get_account(replica);
   account.revert_lacking_bytes = 0;
   if (refusal == pb::SNAPSHOT_NOT_HELD) return refusal;
   const std::uint64_t own_bytes = replicas_.compute_revert_bytes(replica, record);
@@ -70,18 +72,48 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_own_revert(
     other_bytes =
         store_.publish_demand(*account.checked_volume_id, {record.revert_number(), own_bytes});
   }
+  account.revert_request = {record.revert_number(), own_bytes, runtime_.get_time()};
+  if (refusal != pb::SNAPSHOT_NO_SPACE && other_bytes == 0) return refusal;
+  const std::uint64_t unreserved_bytes = replicas_.compute_unreserved_bytes();
+  if (own_bytes + other_bytes > unreserved_bytes) {
+    account.revert_lacking_bytes = own_bytes + other_bytes - unreserved_bytes;
+    return pb::SNAPSHOT_NO_SPACE;
+  }
   // A revert keeps its space while it waits for its peer. To wait for space that another shard
   // keeps could therefore deadlock with a revert that has the opposite order on the peer's disk.
-  if (refusal == pb::SNAPSHOT_NO_SPACE)
-    other_bytes = std::max(other_bytes, store_.get_disk_space().other_granted_bytes);
-  if (refusal == pb::SNAPSHOT_NO_SPACE || other_bytes > 0) {
-    const std::uint64_t needed_bytes = own_bytes + other_bytes;
-    account.revert_lacking_bytes =
-        needed_bytes - std::min(needed_bytes, replicas_.compute_unreserved_bytes());
+  // That space may never be used, so it is not reported as lacking, which would cause a purge.
+  if (refusal == pb::SNAPSHOT_NO_SPACE &&
+      own_bytes + store_.get_disk_space().other_granted_bytes > unreserved_bytes) {
+    return refusal;
   }
-  if (account.revert_lacking_bytes > 0) return pb::SNAPSHOT_NO_SPACE;
   if (refusal == pb::SNAPSHOT_NO_SPACE && store_.is_awaiting_space()) return std::nullopt;
   return refusal;
+}
+
+// A segment whose check has passed learns of another's refusal only from its config.
+void SnapshotSpace::withdraw_ended_revert(const Replica& replica, Account& account) {
+  const pb::SnapshotProgress& progress = replica.get_record().snapshot_progress();
+  if (!account.revert_request ||
+      progress.last_revert_number() < account.revert_request->revert_number) {
+    return;
+  }
+  const auto is_running_revert = [](const pb::VolumeOperation& operation) {
+    return operation.has_revert() && !operation.revert().is_refused();
+  };
+  if (progress.revert_refusal() == pb::SNAPSHOT_CHECK_PASSED &&
+      std::ranges::any_of(replica.get_config().operations(), is_running_revert)) {
+    return;
+  }
+  account.revert_request.reset();
+  if (progress.revert_refusal() == pb::SNAPSHOT_NOT_REFUSED) return;  // It has used the space.
+  store_.withdraw_space_requests();
+  // Their space may have been promised to a peer.
+  for (const auto& [id, other] : accounts_) {
+    if (other.revert_request &&
+        runtime_.get_time() - other.revert_request->requested_at < kRevertRequestLifetime) {
+      store_.request_free_bytes(other.revert_request->byte_count);
+    }
+  }
 }
 
 std::uint64_t SnapshotSpace::get_revert_lacking_bytes(PairId id) const {
@@ -257,8 +289,9 @@ void SnapshotSpace::handle_request(Replica& replica, const pb::SpaceRequest& req
 
 void SnapshotSpace::update_replica(PairId id) {
   const auto found = accounts_.find(id);
-  if (found == accounts_.end() || replicas_.find_pairing(id, found->second.pairing_id) != nullptr)
-    return;
+  if (found == accounts_.end()) return;
+  if (const Replica* replica = replicas_.find_pairing(id, found->second.pairing_id))
+    return withdraw_ended_revert(*replica, found->second);
   release_grant(found->second, found->second.granted_bytes);
   if (const auto volume_id = found->second.checked_volume_id) store_.publish_demand(*volume_id, {});
   accounts_.erase(found);

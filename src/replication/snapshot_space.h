@@ -53,12 +53,20 @@ class SnapshotSpace {
   void update_replica(PairId id);
 
  private:
+  // What the check of a revert has requested from the pool.
+  struct RevertRequest {
+    std::uint64_t revert_number = 0;
+    std::uint64_t byte_count = 0;
+    Time requested_at;
+  };
+
   // It lasts for one pairing.
   struct Account {
     std::uint64_t pairing_id = 0;
     bool is_mirror = false;
     std::uint64_t granted_bytes = 0;  // What is left of them.
     std::uint64_t revert_lacking_bytes = 0;
+    std::optional<RevertRequest> revert_request;
     std::optional<VolumeId> checked_volume_id;  // See Store::publish_demand().
     // The rest is the primary's.
     std::uint64_t low_watermark = 0;  // It asks again below this.
@@ -85,6 +93,7 @@ class SnapshotSpace {
   // No value while the pool provides the space.
   std::optional<pb::SnapshotRefusal> check_own_revert(const Replica& replica,
                                                       const pb::SnapshotRecord& record);
+  void withdraw_ended_revert(const Replica& replica, Account& account);
   Account& get_account(const Replica& replica);
   void send_request(Replica& replica, Account& account, const pb::SpaceRequest& request);
   void handle_request(Replica& replica, const pb::SpaceRequest& request);

@@ -254,6 +254,8 @@ class Store {
   // Asks the pool's other shards to raise get_free_bytes() to `byte_count`. Returns true if that
   // has not happened yet but will. The request lasts for a few seconds.
   virtual bool request_free_bytes(std::uint64_t byte_count) = 0;
+  // Ends all of this shard's requests now. The allocations that were waiting are retried.
+  virtual void withdraw_space_requests() = 0;
   [[nodiscard]] virtual bool is_awaiting_space() const = 0;
   // The pool keeps this many bytes free on this shard, unless a request needs them.
   virtual void set_aside_bytes(std::uint64_t byte_count) = 0;

@@ -1,6 +1,7 @@
 """Snapshots, reverts and fetches get the space that deleted volumes hold, if that is enough."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -94,6 +95,45 @@ def test_revert_of_segments_that_fit_only_separately_changes_nothing(
     assert list_deleted_names(cluster) == {"deleted"}
     content = read_range(connect_nbd(cluster.attach_volume("db")), 16 * MIB)
     assert content == generate_data(16 * MIB, 16 * MIB)
+
+
+def start_with_oversized_revert(start_cluster):
+    """28 MiB are unreserved, and a deleted volume has 12. Reverts need 48 and 20 MiB."""
+    cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB", shards=4)
+    api = RetryingApi.load(cluster.config_path)
+    for name, size, segment_size in (("large", 48 * MIB, 4 * MIB), ("small", 20 * MIB, 0)):
+        api.call("POST", VOLUMES,
+                 {"name": name, "size_bytes": size, "segment_size_bytes": segment_size})
+        api.call("POST", f"{VOLUMES}/{name}/snapshots", {"name": "empty"})
+        handle = connect_nbd(cluster.attach_volume(name))
+        write_range(handle, generate_data(size))
+        handle.shutdown()
+        cluster.cli.run("volume", "detach", name)
+        api.call("POST", f"{VOLUMES}/{name}/snapshots", {"name": "full"})
+    cluster.create_volume("filler", 20 * MIB)
+    cluster.create_volume("deleted", 12 * MIB)
+    api.call("DELETE", f"{VOLUMES}/deleted")
+    time.sleep(REPORT_SECONDS)
+    return cluster, api
+
+
+def test_revert_after_a_refused_one_purges_nothing(start_cluster):
+    cluster, api = start_with_oversized_revert(start_cluster)
+    assert not is_accepted(api, f"{VOLUMES}/large/snapshots/empty/revert")
+    time.sleep(1)  # The servers learn of the refusal after the caller.
+    assert is_accepted(api, f"{VOLUMES}/small/snapshots/empty/revert")
+    assert list_deleted_names(cluster) == {"deleted"}
+
+
+def test_repeated_refusals_of_a_revert_do_not_block_writes(start_cluster):
+    cluster, api = start_with_oversized_revert(start_cluster)
+    handle = connect_nbd(cluster.attach_volume("small"))
+    assert not is_accepted(api, f"{VOLUMES}/large/snapshots/empty/revert")
+    with ThreadPoolExecutor(1) as executor:
+        write = executor.submit(write_range, handle, generate_data(16 * MIB, 1), timeout_seconds=20)
+        while not wait([write], timeout=2).done:
+            assert not is_accepted(api, f"{VOLUMES}/large/snapshots/empty/revert")
+        write.result()
 
 
 def test_revert_that_only_one_member_could_fit_purges_nothing(start_cluster):

@@ -32,6 +32,7 @@ class PoolMember {
   void set_handlers(PoolHandlers handlers) { handlers_ = std::move(handlers); }
   // Returns whether `byte_count` bytes are not free yet, but other shards can provide them.
   bool request_free_bytes(std::uint64_t byte_count);
+  void withdraw_requests();
   [[nodiscard]] bool is_awaiting_space() const { return is_awaiting_space_; }
   void set_aside_bytes(std::uint64_t byte_count) { set_aside_bytes_ = byte_count; }
   void request_cache_eviction(std::uint64_t byte_count);

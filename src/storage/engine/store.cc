@@ -123,6 +123,9 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   bool request_free_bytes(std::uint64_t byte_count) override {
     return pool_member_ && byte_count > 0 && pool_member_->request_free_bytes(byte_count);
   }
+  void withdraw_space_requests() override {
+    if (pool_member_) pool_member_->withdraw_requests();
+  }
   [[nodiscard]] bool is_awaiting_space() const override {
     return pool_member_ && pool_member_->is_awaiting_space();
   }
