@@ -62,7 +62,7 @@ void ZoneOperator::begin_cleanup() {
     remove_lost_victim();
   }
   if (is_victim_lost_) world_.schedule(10s, [this] { remove_awaited_victim(); });
-  world_.schedule(30s, [this] { repeat_lost_promotions(); });
+  if (was_restored) world_.schedule(30s, [this] { repeat_lost_promotions(); });
   // A delayed duplicate of a drain call may take effect after the call that ended the drain.
   world_.schedule(10s, [this] {
     for (const Host* server : drained_servers_) {

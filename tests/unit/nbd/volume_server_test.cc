@@ -1,7 +1,9 @@
 #include "nbd/volume_server.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "client/io_queue.h"
 #include "tests/unit/nbd/fakes.h"
 
 namespace bulkhead::nbd {
@@ -83,6 +85,24 @@ TEST_F(VolumeServerTest, TrimReservesMemoryForEachSegmentThatItMayTouch) {
   for (int index = 0; index < 1000; ++index)
     client->deliver(encode_request(Command::kTrim, 0, kGiB));
   EXPECT_EQ(volume.pending.size(), MemoryAccount::kMaxSize / kMiB);
+}
+
+// A known issue. Outside a suspension, the connection submits such a write again.
+TEST_F(VolumeServerTest, WriteThatIsWithdrawnDuringASuspensionIsExpectedToFail) {
+  FakeStream* client = negotiate();
+  const Status withdrawal = mark_repeatable(absl::AbortedError("withdrawn"), true);
+  client->deliver(encode_write("new"));
+  volume.failure = withdrawal;
+  volume.complete_requests();
+  ASSERT_TRUE(client->output.empty());
+  ASSERT_EQ(volume.pending.size(), 1);
+
+  PayloadWriter payloads;
+  server.suspend(payloads, [](const pb::SavedExport&, const auto&) {});
+  volume.failure = withdrawal;
+  volume.complete_requests();
+  const bool has_replied = !client->output.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_replied), "has_replied");
 }
 
 // Suspends `server`, and returns the stream of its only connection in `successor`.
