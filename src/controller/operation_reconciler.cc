@@ -281,7 +281,7 @@ Status OperationReconciler::make_pending_error(const pb::VolumeRecord& record, K
                  pb::ReplicaCondition::UNUSABLE) {
     message = fmt::format(
         "a promotion of volume {} is recorded, but {} has not applied it, as happens if etcd is "
-        "lost first: if that lasts, run `bulkhead volume promote` again",
+        "lost first: if that lasts, run the promotion that `bulkhead volume explain` prints",
         record.name(), primary);
   } else if (kind == Operation::kFence && is_blocked(record, kind)) {
     message = fmt::format(

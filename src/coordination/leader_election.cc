@@ -129,14 +129,25 @@ void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
   }
   // A long gap between polls is the fault of etcd or of this process, not of the leader.
   const Time now = runtime_.get_time();
-  unchanged_duration_ += std::min(now - std::exchange(polled_at_, now), 2 * kPollInterval);
+  const Duration elapsed = std::min(now - std::exchange(polled_at_, now), 2 * kPollInterval);
+  unchanged_duration_ += elapsed;
   if (std::exchange(observed_revision_, leader.mod_revision) != leader.mod_revision) {
     unchanged_duration_ = Duration::zero();
     is_etcd_full_ = false;
   }
-  const Duration extension = std::min<Duration>(
-      std::chrono::milliseconds(find_published_number(reply, extension_key_, leader).value_or(0)),
-      kMaxTakeoverExtension);
+  // The extensions that a leader uses add up, or one that hardly runs would keep its term for ever.
+  if (now - overdue_at_ > kExtensionTerm) used_extension_ = Duration::zero();
+  if (unchanged_duration_ > kTakeoverDelay) {
+    used_extension_ += elapsed;
+    overdue_at_ = now;
+  }
+  const Duration extension =
+      used_extension_ > kMaxTakeoverExtension
+          ? Duration::zero()
+          : std::min<Duration>(
+                std::chrono::milliseconds(
+                    find_published_number(reply, extension_key_, leader).value_or(0)),
+                kMaxTakeoverExtension);
   const auto leader_count = find_published_number(reply, contact_count_key_, leader);
   has_replaced_unreachable_ = is_leader_unreachable(leader, leader_count);
   if (has_replaced_unreachable_ || should_campaign(leader, extension, leader_count.value_or(0)))

@@ -64,7 +64,7 @@ TEST_F(PromotionTest, CallsBehindAPromotionThatWasNotAppliedNameItsRepetition) {
   holder.set_condition(id_, pb::ReplicaCondition::UNUSABLE);
   world_.run_for(5s);
   EXPECT_THAT(get_message(call("volume {name: 'v'} detach_volume {is_forced: true}").status()),
-              testing::HasSubstr("`bulkhead volume promote` again"));
+              testing::HasSubstr("the promotion that `bulkhead volume explain` prints"));
 }
 
 TEST_F(PromotionTest, PairDoesNotFailOverBeforeItsPrimaryHasAppliedThePromotion) {

@@ -202,6 +202,16 @@ TEST_F(LaggingLeaderTest, IsReplacedOnceItIsStuck) {
   EXPECT_LT(measure_takeover(), 8500ms);
 }
 
+TEST_F(LaggingLeaderTest, IsReplacedIfItHardlyRuns) {
+  for (int count = 0; count < 3; ++count) {
+    leader_.process.pause();
+    world_.run_for(4s);
+    leader_.process.resume();
+    world_.run_for(50ms);
+  }
+  EXPECT_EQ(standby_->term_count, 1);
+}
+
 TEST_F(LaggingLeaderTest, IsReplacedPromptlyAfterItHasRecovered) {
   world_.run_for(11s);
   leader_.process.crash();
