@@ -151,8 +151,10 @@ void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message,
   if (config.volume_id() == message.volume_id()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kPeer);
   }
-  if (message.has_sync_reply() && peer.is_paired() && !peer.has_markers())
-    replicas_.release_set_aside_blocks(PairId(message.volume_id()), /*is_released_by_member=*/true);
+  if (message.has_sync_reply()) {
+    replicas_.record_set_aside_release(PairId(message.volume_id()), sender,
+                                       peer.is_paired() && !peer.has_markers());
+  }
   Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
   if (replica != nullptr && replica->is_former_member() && message.has_sync_reply()) {
     return handle_member_report(*replica, sender, peer);
@@ -182,7 +184,8 @@ void PairManager::refuse_sync(NodeId sender, const pb::PeerMessage& request, con
   state.set_is_paired(false);
   if (!request.sync_request().has_former_member()) return send_reply(sender, relay, reply);
   // A poll has no pairing id, so this pairs nobody. See ReplicaTable::release_set_aside_blocks().
-  state.set_is_paired(replica != nullptr && replica->is_paired());
+  state.set_is_paired(replica != nullptr && replica->is_paired() &&
+                      replica->get_bad_block_count() == 0);
   const std::vector<std::uint64_t> cut_ids = replicas_.get_snapshots().list_covered_cut_ids(
       PairId(request.volume_id()), Epoch(state.config().epoch()), sender);
   state.mutable_cut_ids()->Add(cut_ids.begin(), cut_ids.end());

@@ -120,7 +120,9 @@ class ReplicaTable {
   Status set_replica_aside(const Replica& replica);
   // Deletes what a candidate has set aside, once this node's member has every block again. After a
   // copy that has ended otherwise, it takes a paired member that needs no former member.
-  void release_set_aside_blocks(PairId id, bool is_released_by_member = false);
+  void release_set_aside_blocks(PairId id);
+  // A member's answer to a poll. `is_released` means that it is paired and lacks no block.
+  void record_set_aside_release(PairId id, NodeId member_id, bool is_released);
   // From feature level 3, a re-mirror may begin on a kept copy or a stale member.
   void enable_kept_copy_reuse() { reuses_kept_copies_ = true; }
   [[nodiscard]] bool reuses_kept_copies() const { return reuses_kept_copies_; }

@@ -147,11 +147,16 @@ Status ReplicaTable::set_replica_aside(const Replica& replica) {
   return {};
 }
 
-void ReplicaTable::release_set_aside_blocks(PairId id, bool is_released_by_member) {
+void ReplicaTable::record_set_aside_release(PairId id, NodeId member_id, bool is_released) {
+  set_aside_copies_.record_release(id, member_id, is_released);
+  if (is_released) release_set_aside_blocks(id);
+}
+
+void ReplicaTable::release_set_aside_blocks(PairId id) {
   const Replica* replica = find_replica(id);
   const bool is_unneeded =
       replica == nullptr || replica->is_cached() || replica->get_record().is_standby()
-          ? is_released_by_member
+          ? set_aside_copies_.have_both_members_released(id)
           : replica->is_paired() && replica->get_bad_block_count() == 0 &&
                 !replica->needs_former_members();
   if (!is_unneeded || !set_aside_copies_.delete_block_copies(id)) return;

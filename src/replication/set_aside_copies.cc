@@ -77,9 +77,29 @@ bool SetAsideCopies::update_config(const pb::VolumeConfig& config) {
     // The controller repeats a version when a member's address has changed.
     if (config.version() < latest.version()) continue;
     is_changed |= config.version() > latest.version();
+    if (config.epoch() != latest.epoch()) entry->second.releasing_ids.clear();
     latest = config;
   }
   return is_changed;
+}
+
+void SetAsideCopies::record_release(PairId id, NodeId member_id, bool is_released) {
+  for (auto [entry, last] = copies_.equal_range(id); entry != last; ++entry) {
+    if (is_released) {
+      entry->second.releasing_ids.insert(member_id);
+    } else {
+      entry->second.releasing_ids.erase(member_id);
+    }
+  }
+}
+
+bool SetAsideCopies::have_both_members_released(PairId id) const {
+  const auto [first, last] = copies_.equal_range(id);
+  return std::all_of(first, last, [](const auto& entry) {
+    const Copy& copy = entry.second;
+    return copy.releasing_ids.contains(NodeId(copy.latest_config.primary().node_id())) &&
+           copy.releasing_ids.contains(NodeId(copy.latest_config.mirror().node_id()));
+  });
 }
 
 bool SetAsideCopies::delete_block_copies(PairId id) {

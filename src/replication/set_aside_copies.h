@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "io/runtime.h"
@@ -17,7 +18,8 @@ class SetAsideCopies {
     PairId store_id;
     pb::ReplicaRecord record;
     Sequence last_sequence;
-    pb::VolumeConfig latest_config;  // Only in memory. It names the members that may need blocks.
+    pb::VolumeConfig latest_config;    // Only in memory. It names the members that may need blocks.
+    std::set<NodeId> releasing_ids{};  // The members of that epoch that last needed none.
 
     [[nodiscard]] bool has_other_history() const {
       return record.history().history_id() != record.config().history_id();
@@ -35,6 +37,9 @@ class SetAsideCopies {
   Status add_copy(const Replica& replica);
   // Returns whether it has changed a copy's `latest_config`.
   bool update_config(const pb::VolumeConfig& config);
+  void record_release(PairId id, NodeId member_id, bool is_released);
+  // One release is not enough: that member may not have read the block that its peer has lost.
+  [[nodiscard]] bool have_both_members_released(PairId id) const;
   // Deletes the pair's copies that have no writes of their own, and returns whether there were any.
   bool delete_block_copies(PairId id);
   // Deletes the one that find_copy() returns.

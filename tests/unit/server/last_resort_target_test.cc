@@ -305,6 +305,24 @@ TEST_F(UncommittedOverwriteTest, FullTargetKeepsTheBlockIfThePairIsKnownToHaveHa
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
+// A known issue. The preserved blocks can no longer help the source's peer.
+TEST_F(UncommittedOverwriteTest, FullTargetIsExpectedToRefuseTheCopyAfterThePeersRemoval) {
+  lose_block_before_cutover();
+  strand_overwrite();
+  fill_target();
+  config.set_retained_node_id(servers[1].member.node_id());
+  commit_epoch(0, 2, {0, 1});
+  config.clear_retained_node_id();
+  commit_epoch(0, 2, {0, 1});
+  remove_peer(0);
+  world.run_for(2s);
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(5s);
+  ASSERT_EQ(servers[0].report.copies_size(), 1);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NE(servers[0].report.copies(0).state(), pb::CopyReport::TARGET_FULL), "TARGET_FULL");
+}
+
 TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOfAPairWithoutKnownBadBlocks) {
   kill_server(1);
   remirror(0, 2);
@@ -360,6 +378,29 @@ TEST_F(UnidentifiedBlockTest, IsSetAsideBeforeAnErrorMarkerReplacesIt) {
   EXPECT_EQ(read_set_aside_block(2), 'a');
   ASSERT_TRUE(write_value(writer_, kFirstBlock, 'r'));
   world.run_for(10s);
+  EXPECT_EQ(read_set_aside_block(2), std::nullopt);
+}
+
+TEST_F(UnidentifiedBlockTest, StaysSetAsideIfThePairRejoinsWithTheBadBlock) {
+  lose_block_and_checksum();
+  world.run_for(2s);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, 64 * kKiB);
+  ASSERT_TRUE(world.run_until(
+      [&] { return get_table(2).get_set_aside_copies().find_copy(kVolumeId) != nullptr; }, 30s));
+  servers[0].grants.clear_copies();
+  start_server(1);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(1) != nullptr; }, 30s));
+  servers[1].shard->get_store()->repair_blocks(kVolumeId, 0,
+                                               {Buffer::allocate_zeroed(kBlockSize), {0}});
+  ASSERT_TRUE(world.run_until([&] { return find_replica(0)->is_paired(); }, 30s));
+  world.run_for(60s);
+  ASSERT_EQ(find_replica(0)->get_bad_block_count(), 1);
+  EXPECT_EQ(read_set_aside_block(2), 'a');
+  // As from a mirror that has not read its own block yet.
+  get_table(2).record_set_aside_release(kVolumeId, NodeId(servers[1].member.node_id()), true);
+  EXPECT_EQ(read_set_aside_block(2), 'a');
+  ASSERT_TRUE(write_value(writer_, kFirstBlock, 'r'));
+  world.run_for(60s);
   EXPECT_EQ(read_set_aside_block(2), std::nullopt);
 }
 
