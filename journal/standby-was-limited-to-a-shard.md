@@ -4,8 +4,11 @@
 
 **Cause.** Placement compared each shard's standbys with that shard's equal part of the disk's free space.
 
-**Fix.** It compares the standbys of all shards with the whole disk. If they exceed it, only the shards above their part evict.
+**Fix.** A shard's standbys may also use the free space that the other shards' standbys leave. If they exceed it, only the shards above their part evict.
+
+**A bug in the first fix.** A second tester saw an idle zone copy and evict a standby without end, in three of five runs. The first fix also counted what the other shards' members had reserved and not written,
+which the pool does not lend. That cause was found by reading and shown in a unit test; four more runs of the tester's script did not show the loop even without the correction.
 
 **Cost.** Such volumes now get standbys, within the standbys' bandwidth.
 
-**Test.** `test_standby_takes_the_space_of_other_shards`.
+**Tests.** `test_standby_takes_the_space_of_other_shards` and `SchedulerTest.StandbysDoNotUseWhatAnotherShardsMembersHaveReserved`.

@@ -18,6 +18,24 @@ std::uint64_t get_allowance(const Node& node) {
   return scale_rate(node.space.get_standby_capacity(), kUnusedSpaceShare);
 }
 
+// What the standbys of `node` may occupy beside those of its disk's other shards, of the part
+// `share` of the unused space. A shard lends free space, but not what its members have reserved.
+std::uint64_t compute_standby_room(
+    ZoneMap& zone, const Node& node, double share,
+    absl::FunctionRef<std::uint64_t(const Node&)> get_standby_bytes) {
+  std::uint64_t room = scale_rate(node.space.get_standby_capacity(), share);
+  std::uint64_t used_bytes = 0;
+  for (const NodeIndex index : zone.list_pool_nodes(node)) {
+    if (index == node.index) continue;
+    const Node& other = zone.get_node(index);
+    const std::uint64_t free_bytes = other.space.get_free_share();
+    const std::uint64_t unwritten_bytes = other.space.get_standby_capacity() - free_bytes;
+    room += scale_rate(free_bytes, share);
+    used_bytes += subtract_saturating(get_standby_bytes(other), scale_rate(unwritten_bytes, share));
+  }
+  return subtract_saturating(room, used_bytes);
+}
+
 // Down to one of 16 steps in each power of two.
 double round_benefit(double benefit) {
   int exponent = 0;
@@ -262,14 +280,13 @@ std::optional<std::vector<PairId>> StandbyPlanner::list_displaced(const Option& 
   std::vector<PairId> pair_ids;
   const std::uint64_t cost = get_cost(option, target);
   if (cost == 0) return pair_ids;
-  // The shards of a disk lend each other their space.
-  std::uint64_t bytes = cost;
-  std::uint64_t allowance = 0;
-  for (const NodeIndex index : zone_.list_pool_nodes(target)) {
-    if (const auto planned = planned_bytes_.find(index); planned != planned_bytes_.end())
-      bytes += planned->second;
-    allowance += get_allowance(zone_.get_node(index));
-  }
+  const auto get_planned_bytes = [this](const Node& node) {
+    const auto planned = planned_bytes_.find(node.index);
+    return planned == planned_bytes_.end() ? 0 : planned->second;
+  };
+  std::uint64_t bytes = cost + get_planned_bytes(target);
+  const std::uint64_t allowance =
+      compute_standby_room(zone_, target, kUnusedSpaceShare, get_planned_bytes);
   for (auto entry = by_target_.lower_bound({target.index, 0, PairId()}); bytes > allowance;
        ++entry) {
     if (entry == by_target_.end()) return std::nullopt;
@@ -376,16 +393,11 @@ void StandbyPlanner::evict_copies_of_draining_nodes(Time now) {
 }
 
 void StandbyPlanner::evict_standbys(const Node& node, Time now) {
-  std::uint64_t excess_bytes =
-      subtract_saturating(node.space.get_standby_bytes(), node.space.get_standby_capacity());
-  if (excess_bytes == 0) return;
-  std::uint64_t pool_bytes = 0;
-  std::uint64_t pool_capacity = 0;
-  for (const NodeIndex index : zone_.list_pool_nodes(node)) {
-    pool_bytes += zone_.get_node(index).space.get_standby_bytes();
-    pool_capacity += zone_.get_node(index).space.get_standby_capacity();
-  }
-  excess_bytes = std::min(excess_bytes, subtract_saturating(pool_bytes, pool_capacity));
+  if (node.space.get_standby_bytes() <= node.space.get_standby_capacity()) return;
+  const std::uint64_t room = compute_standby_room(
+      zone_, node, 1, [](const Node& other) { return other.space.get_standby_bytes(); });
+  std::uint64_t excess_bytes = subtract_saturating(
+      node.space.get_standby_bytes(), std::max(room, node.space.get_standby_capacity()));
   std::vector<std::pair<double, const Candidate*>> copies;
   for (const Candidate& copy : node.candidates) {
     const Task* task = queue_.find_task(copy.pair_id);

@@ -100,6 +100,41 @@ TEST_F(SchedulerTest, RoomIsNotMadeWithAVolumeWhoseSnapshotsFitNowhere) {
   EXPECT_EQ(grants.copies(0).volume_id(), kWrittenId);
 }
 
+TEST_F(SchedulerTest, StandbysDoNotUseWhatAnotherShardsMembersHaveReserved) {
+  descriptions_[2].add_pool_node_ids(3);
+  descriptions_[2].add_pool_node_ids(4);
+  descriptions_.push_back(descriptions_[2]);
+  descriptions_[3].mutable_member()->set_node_id(4);
+  for (const NodeIndex index : {2, 3}) {
+    scheduler_.add_node(descriptions_[index]);
+    reports_[index].mutable_inventory();
+    reports_[index].set_provisioned_bytes(kTiB - 8 * kGiB);
+    reports_[index].set_unwritten_bytes(index == 2 ? 500 * kGiB : 0);
+  }
+  scheduler_.set_registered_nodes(descriptions_);
+  constexpr std::uint64_t kVolumeCount = 6;
+  for (const NodeIndex index : {0, 1}) {
+    reports_[index].set_unwritten_bytes(0);
+    for (std::uint64_t id = 1; id <= kVolumeCount; ++id) {
+      pb::ReplicaReport& replica = *reports_[index].mutable_inventory()->add_replicas();
+      replica.set_volume_id(id);
+      replica.set_size_bytes(10 * kGiB);
+      replica.set_stored_bytes(10 * kGiB);
+      replica.set_write_count(10);
+      replica.set_is_primary(index == 0);
+      replica.set_peer_node_id(2 - index);
+    }
+  }
+  run_for(seconds(30));
+  std::map<NodeIndex, std::uint64_t> counts;
+  for (PairId id(1); id <= kVolumeCount; ++id) {
+    const Task* task = scheduler_.get_queue().find_task(id);
+    if (task != nullptr && task->is_standby()) ++counts[task->move->target.value_or(0)];
+  }
+  EXPECT_LE(counts[3], 1);
+  EXPECT_EQ(counts[2] + counts[3], kVolumeCount);
+}
+
 TEST_F(SchedulerTest, UndeliveredReportsAreNotSilence) {
   reports_.erase(2);
   receive_delay_ = seconds(3);
