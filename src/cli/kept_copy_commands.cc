@@ -64,13 +64,23 @@ Result<json> select_copy(const CliSession& session, const json& document) {
                         : "");
 }
 
-json make_selector(const CliSession& session, const json& copy) {
+json make_selector(const CliSession& session, const json& document, const json& copy) {
   json selector{{"server", copy.at("server")},
                 {"segment", copy.value("segment", 0)},
                 {"last_sequence", copy.at("last_sequence")}};
+  const auto is_selected = [&](const json& other) {
+    return other.at("server") == copy.at("server") &&
+           other.value("segment", 0) == copy.value("segment", 0) &&
+           other.at("last_sequence") == copy.at("last_sequence");
+  };
+  // An API of 0.3.0, which lists no hidden_copy_count, rejects member_epoch.
+  const bool can_omit_epoch = !copy.contains("hidden_copy_count") &&
+                              std::ranges::count_if(document.at("kept_copies"), is_selected) == 1;
   // A retry must not select a hidden copy with the same last_sequence.
-  if (session.arguments.has("--epoch") || copy.value("hidden_copy_count", 0) > 0)
+  if ((session.arguments.has("--epoch") && !can_omit_epoch) ||
+      copy.value("hidden_copy_count", 0) > 0) {
     selector["member_epoch"] = copy.at("member_epoch");
+  }
   return selector;
 }
 
@@ -101,8 +111,9 @@ Status promote_copy(const CliSession& session) {
                       "can. If both are lost for good, repeat this with --accept-data-loss.",
                       loss);
   }
-  BULKHEAD_ASSIGN_OR_RETURN(volume, change_volume(session, explanation.at("volume"), "POST",
-                                                  "/promote", make_selector(session, copy)));
+  BULKHEAD_ASSIGN_OR_RETURN(volume,
+                            change_volume(session, explanation.at("volume"), "POST", "/promote",
+                                          make_selector(session, explanation, copy)));
   volume["lost_writes_after_sequence"] = copy.at("last_sequence");
   return print_result(session.arguments, volume,
                       fmt::format("Promoted the copy of {} on {}. The volume has lost {}.\nAttach "
@@ -126,7 +137,8 @@ Status discard_copy(const CliSession& session) {
                       format_copy_options(copy));
   }
   BULKHEAD_RETURN_IF_ERROR(
-      session.api.call({"POST", target + "/discard-copy", make_selector(session, copy)}).status());
+      session.api.call({"POST", target + "/discard-copy", make_selector(session, list, copy)})
+          .status());
   return print_result(session.arguments, copy,
                       fmt::format("Discarded the copy on {}.", format_field(copy, "server")));
 }

@@ -198,6 +198,9 @@ def test_one_of_several_copies_on_a_server_must_be_selected(shared_cluster, tmp_
             cli.run(*command, "--epoch", 2)
             assert selectors.pop() == {
                 "server": "s", "segment": 0, "member_epoch": 2, "last_sequence": 7}
+            # Like an API of 0.3.0, which rejects member_epoch, it lists no hidden_copy_count.
+            cli.run(*command, "--epoch", 5)
+            assert selectors.pop() == {"server": "s", "segment": 0, "last_sequence": 9}
 
         copies[:] = [{**copies[0], "segment": index, "hidden_copy_count": 1} for index in (0, 1)]
         volume["segments"] *= 2
