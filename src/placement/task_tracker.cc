@@ -251,7 +251,11 @@ void TaskTracker::handle_copy_failure(Task& task, pb::CopyReport::State state, T
   task.exclusions.push_back({assignment.source, assignment.target, retry_at, is_link_down});
   task.retry_reason =
       state == pb::CopyReport::TARGET_FULL ? WaitReason::kNoSpace : WaitReason::kRetryDelay;
-  if (assignment.target == assignment.replaced && state == pb::CopyReport::TARGET_FULL)
+  const KeptCopy* kept_copy = zone_.get_node(assignment.target).find_kept_copy(task.pair_id);
+  const bool is_last_resort_target = assignment.target == assignment.replaced ||
+                                     (task.is_degraded() && kept_copy != nullptr &&
+                                      kept_copy->content != pb::KeptCopyReport::RELEASABLE);
+  if (is_last_resort_target && state == pb::CopyReport::TARGET_FULL)
     task.retry_reason = WaitReason::kKeptCopy;
   if (state == pb::CopyReport::TARGET_UNREACHABLE) {
     task.retry_reason = WaitReason::kConnectionFailed;

@@ -168,13 +168,14 @@ BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId memb
 // The pair takes such a block like an exact one. So it is kept only if the source's mark proves
 // that no member has returned another content.
 bool keeps_own_block(const Store& store, const Replica& candidate, NodeId source_id,
-                     std::uint64_t offset, const BlockOrigin& origin) {
-  if (!origin.has_uncommitted_write &&
+                     std::uint64_t offset, const BlockOrigin& origin, SnapshotId snapshot_id) {
+  if (snapshot_id == 0 && !origin.has_uncommitted_write &&
       find_block_origin(store, candidate.get_id(), offset) == origin) {
     return true;
   }
   const PairHistory history = candidate.get_history();
-  const BlockMatch match = match_kept_block(store, candidate, source_id, history, offset, origin);
+  const BlockMatch match =
+      match_kept_block(store, candidate, source_id, history, offset, origin, snapshot_id);
   const auto has_kept_mark = [&](const pb::Cutover& cutover) {
     return cutover.epoch() <= origin.cutover_epoch || cutover.has_copied_all_marks();
   };

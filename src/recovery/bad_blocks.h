@@ -53,7 +53,8 @@ BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId memb
                             const BlockOrigin& origin, SnapshotId snapshot_id = SnapshotId());
 // Whether a candidate keeps its block in the place of an error marker from `source_id`.
 bool keeps_own_block(const Store& store, const Replica& candidate, NodeId source_id,
-                     std::uint64_t offset, const BlockOrigin& origin);
+                     std::uint64_t offset, const BlockOrigin& origin,
+                     SnapshotId snapshot_id = SnapshotId());
 
 // Whether the former member `node_id` is the one that bad blocks from the pair of `origin_epoch`
 // depend on: the member that this pair's cutover removed. `cutovers` are those of a present member.

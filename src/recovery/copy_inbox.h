@@ -21,6 +21,8 @@ class CopyInbox {
     Buffer payload;
     // Holds `payload`. The inbox discards it unless the handler takes it.
     std::optional<StagedChunk> staged_chunk;
+    // What the preserved head has in the range of `payload`. Read only if that has error markers.
+    ReadResult preserved_content;
   };
 
   CopyInbox(Runtime& runtime, Store& store, IoScheduler& scheduler,
@@ -42,6 +44,7 @@ class CopyInbox {
   };
 
   void stage_chunk(Slot& slot, IoTicket ticket);
+  void read_preserved_head(Slot& slot);
   void deliver_messages(PairId id);
 
   Runtime& runtime_;

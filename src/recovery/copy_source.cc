@@ -253,7 +253,10 @@ void CopySource::begin_copy(Replica& replica) {
   if (grant_.purpose() == pb::CopyGrant::REMIRROR) {
     pb::BeginCopy::Remirror& remirror = *begin.mutable_remirror();
     remirror.set_writer_number(replica.get_record().writer_number());
-    remirror.set_has_bad_blocks(replica.get_bad_block_count() > 0);
+    // An uncommitted write removes a mark here, but perhaps not on the peer.
+    remirror.set_has_bad_blocks(replica.get_bad_block_count() > 0 ||
+                                (replica.get_record().may_hold_missing_blocks() &&
+                                 begin.last_sequence() > begin.committed_sequence()));
     const std::vector<std::uint64_t> cut_ids =
         context_.replicas.get_snapshots().list_cut_ids(pair_id_, /*includes_damaged=*/false);
     remirror.mutable_cut_ids()->Add(cut_ids.begin(), cut_ids.end());

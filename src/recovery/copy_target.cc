@@ -126,6 +126,7 @@ void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
       .source = sender,
       .copy_id = message.exchange_id(),
       .is_source_of_level1 = !message.begin_copy().has_last_sequence(),
+      .has_source_bad_blocks = message.begin_copy().remirror().has_bad_blocks(),
       .source_committed_sequence = Sequence(message.begin_copy().committed_sequence()),
       .idle_since = runtime_.get_time()};
   start_chunk_list(**replica, 0);
@@ -184,7 +185,7 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
                  "pair {:016x}", replica.get_id());
   if (replica.is_evictable_standby() && !replicas_.make_room_for_standby()) return false;
   const pb::CopyData& data = entry.message.copy_data();
-  Buffer payload = std::move(entry.payload);
+  const Buffer& payload = entry.payload;
   const ByteRange range{data.offset(), std::max<std::uint64_t>(payload.size(), kBlockSize)};
   if (!replica.contains(range) || payload.size() % kBlockSize != 0 ||
       range.offset / kChunkSize != (range.get_end() - 1) / kChunkSize ||
@@ -196,7 +197,7 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
     return false;
   }
   if (!payload.empty() || data.clears_chunk()) preserve_head(replica, data);
-  set_aside_intact_blocks(replica, data);
+  set_aside_intact_blocks(replica, entry);
   if (!make_room_for_install(replica.get_id(), range)) return false;
   const std::uint64_t index = range.offset / kChunkSize;
   if (replica.get_record().has_kept_blocks() && !payload.empty())
@@ -214,7 +215,7 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
   if (const auto chunk = std::exchange(entry.staged_chunk, std::nullopt)) {
     store_.install_chunk(replica.get_id(), index, *chunk, version);
   } else if (!payload.empty()) {
-    install_payload(replica, data, payload, version);
+    install_payload(replica, entry, version);
   }
   for (int i = 0; i < data.origins_size(); ++i) {
     const std::uint64_t offset = data.bad_blocks(i);
@@ -258,7 +259,8 @@ void CopyTarget::preserve_head(const Replica& replica, const pb::CopyData& data)
 
 // If neither a version nor a checksum tells whether a block is the one that the source has lost,
 // only an operator can. So it is kept for an export before an error marker replaces it.
-void CopyTarget::set_aside_intact_blocks(const Replica& replica, const pb::CopyData& data) {
+void CopyTarget::set_aside_intact_blocks(const Replica& replica, const CopyInbox::Entry& entry) {
+  const pb::CopyData& data = entry.message.copy_data();
   const PairId id = replica.get_id();
   Candidate& candidate = candidates_.at(id);
   for (int i = 0; i < data.bad_blocks_size(); ++i) {
@@ -270,13 +272,16 @@ void CopyTarget::set_aside_intact_blocks(const Replica& replica, const pb::CopyD
     const bool has_other_holder = !replica.get_record().has_kept_blocks() &&
                                   i < data.origins_size() &&
                                   is_from_earlier_pair(replica, decode_origin(data.origins(i)));
-    if (candidate.outdated_offsets.erase(offset) != 0 || !is_written || has_other_holder ||
-        find_block_origin(store_, id, offset) || is_own_block_kept(replica, data, i) ||
+    const bool is_outdated = candidate.outdated_offsets.erase(offset) != 0;
+    const bool is_in_head = is_written && !is_outdated && !find_block_origin(store_, id, offset);
+    if ((!is_in_head && !has_preserved_block(entry, offset)) || has_other_holder ||
+        is_own_block_kept(replica, data, i) || is_preserved_block_kept(replica, entry, i) ||
         replica.get_record().is_standby() || !replicas_.reuses_kept_copies() ||
         std::exchange(candidate.has_tried_setting_aside, true)) {
       continue;
     }
-    if (const Status status = replicas_.set_replica_aside(replica); !status.ok()) {
+    const SnapshotId snapshot_id = is_in_head ? SnapshotId() : kPreservedHeadId;
+    if (const Status status = replicas_.set_replica_aside(replica, snapshot_id); !status.ok()) {
       spdlog::error("volume {}: an error marker replaces the block at offset {}: {}",
                     format_volume_id(id), offset, get_message(status));
     }
@@ -289,6 +294,26 @@ bool CopyTarget::is_own_block_kept(const Replica& replica, const pb::CopyData& d
          keeps_own_block(store_, replica, candidates_.at(replica.get_id()).source,
                          data.bad_blocks(bad_block_index),
                          decode_origin(data.origins(bad_block_index)));
+}
+
+bool CopyTarget::has_preserved_block(const CopyInbox::Entry& entry, std::uint64_t offset) const {
+  const ImageId image(PairId(entry.message.volume_id()), kPreservedHeadId);
+  const std::uint64_t index = offset / kChunkSize;
+  const ReadResult& content = entry.preserved_content;
+  return !content.data.empty() && std::ranges::count(content.bad_blocks, offset) == 0 &&
+         store_.find_snapshot(image) != nullptr &&
+         (store_.get_written_blocks(image, index) &
+          compute_block_mask(index, {offset, kBlockSize})) != 0;
+}
+
+// The cutover deletes the preserved head, so a block that the source lacks returns to the head.
+bool CopyTarget::is_preserved_block_kept(const Replica& replica, const CopyInbox::Entry& entry,
+                                         int bad_block_index) const {
+  const pb::CopyData& data = entry.message.copy_data();
+  const std::uint64_t offset = data.bad_blocks(bad_block_index);
+  return bad_block_index < data.origins_size() && has_preserved_block(entry, offset) &&
+         keeps_own_block(store_, replica, entry.sender, offset,
+                         decode_origin(data.origins(bad_block_index)), kPreservedHeadId);
 }
 
 // A copy that stopped after clearing a chunk would have destroyed blocks that a member may lack. So
@@ -332,8 +357,8 @@ bool CopyTarget::make_room_for_install(PairId id, ByteRange range) {
   while (!replicas_.make_room_for_write(replica, range)) {
     if (replicas_.is_awaiting_space()) return false;
     const bool has_preserved_head = store_.find_snapshot({id, kPreservedHeadId}) != nullptr;
-    // Writers wait for that space only if the pair is known to have had bad blocks.
-    if (has_preserved_head && !replica.get_record().may_hold_missing_blocks()) {
+    // Writers wait for that space only if the source has a bad block, or is overwriting one.
+    if (has_preserved_head && !candidates_.at(id).has_source_bad_blocks) {
       store_.delete_snapshot({id, kPreservedHeadId});
       continue;
     }
@@ -352,8 +377,10 @@ bool CopyTarget::make_room_for_install(PairId id, ByteRange range) {
 }
 
 // A block that is bad on the source may be intact on this copy, and then gets only the mark.
-void CopyTarget::install_payload(const Replica& replica, const pb::CopyData& data,
-                                 const Buffer& payload, Sequence version) {
+void CopyTarget::install_payload(const Replica& replica, const CopyInbox::Entry& entry,
+                                 Sequence version) {
+  const pb::CopyData& data = entry.message.copy_data();
+  const Buffer& payload = entry.payload;
   const PairId id = replica.get_id();
   std::uint64_t start = data.offset();
   std::vector<std::uint64_t> bad_blocks;
@@ -366,12 +393,17 @@ void CopyTarget::install_payload(const Replica& replica, const pb::CopyData& dat
   };
   for (int i = 0; i < data.bad_blocks_size(); ++i) {
     const std::uint64_t offset = data.bad_blocks(i);
-    if (!is_own_block_kept(replica, data, i)) {
+    const bool is_kept_in_head = is_own_block_kept(replica, data, i);
+    if (!is_kept_in_head && !is_preserved_block_kept(replica, entry, i)) {
       bad_blocks.push_back(offset);
       continue;
     }
     install_until(offset);
     start = offset + kBlockSize;
+    if (is_kept_in_head) continue;
+    store_.install_blocks(
+        id, offset,
+        {.data = entry.preserved_content.data.slice(offset - data.offset(), kBlockSize)}, version);
   }
   install_until(data.offset() + payload.size());
 }

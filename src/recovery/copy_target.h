@@ -45,6 +45,7 @@ class CopyTarget {
     bool is_out_of_space = false;      // For the chunks that it shares with clones.
     std::uint64_t uncleared_mask = 0;  // Of the chunk in progress. See defer_clearing().
     bool is_source_of_level1 = false;
+    bool has_source_bad_blocks = false;
     Sequence source_committed_sequence;
     // The blocks that a checksum has shown to differ from those that the source has lost.
     std::set<std::uint64_t> outdated_offsets;
@@ -63,15 +64,17 @@ class CopyTarget {
   void continue_chunk_list(PairId id, bool is_first_list);
   bool install_data(Replica& replica, CopyInbox::Entry& entry);
   void preserve_head(const Replica& replica, const pb::CopyData& data);
-  void set_aside_intact_blocks(const Replica& replica, const pb::CopyData& data);
+  void set_aside_intact_blocks(const Replica& replica, const CopyInbox::Entry& entry);
+  [[nodiscard]] bool has_preserved_block(const CopyInbox::Entry& entry, std::uint64_t offset) const;
+  [[nodiscard]] bool is_preserved_block_kept(const Replica& replica, const CopyInbox::Entry& entry,
+                                             int bad_block_index) const;
   [[nodiscard]] bool is_own_block_kept(const Replica& replica, const pb::CopyData& data,
                                        int bad_block_index) const;
   [[nodiscard]] Sequence choose_version(PairId id, const pb::CopyData& data) const;
   void defer_clearing(PairId id, pb::CopyData& data, ByteRange range);
   bool clear_following_chunks(const Replica& replica, const pb::CopyData& data, Sequence version);
   bool make_room_for_install(PairId id, ByteRange range);
-  void install_payload(const Replica& replica, const pb::CopyData& data, const Buffer& payload,
-                       Sequence version);
+  void install_payload(const Replica& replica, const CopyInbox::Entry& entry, Sequence version);
   void acknowledge_data(PairId id);
   bool finish_copy(Replica& replica, const pb::FinishCopy& finish);
   void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure,

@@ -220,6 +220,15 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
     commit_writes(replica, replica.get_stored().last_sequence + 1 - write_limit);
   }
   const bool had_bad_blocks = !replica.get_stored().bad_block_counts.empty();
+  // On a member, may_hold_missing_blocks says that an uncommitted write may have removed a mark.
+  const bool may_hide_mark =
+      (had_bad_blocks && !store_.list_bad_blocks(replica.get_id(), range, 1).empty()) ||
+      (replica.record_.may_hold_missing_blocks() &&
+       !replica.get_stored().uncommitted_writes.empty());
+  if (may_hide_mark != replica.record_.may_hold_missing_blocks()) {
+    replica.record_.set_may_hold_missing_blocks(may_hide_mark);
+    save_record(replica);
+  }
   if (data.empty()) {
     store_.write_zeros(replica.get_id(), range);
   } else {

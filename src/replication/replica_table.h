@@ -117,7 +117,7 @@ class ReplicaTable {
   // On an operator's order. Deletes the pair's newest copy that is set aside, which must exist.
   void discard_set_aside_copy(PairId id);
   // Clones its data, see SetAsideCopies. Fails with kResourceExhausted.
-  Status set_replica_aside(const Replica& replica);
+  Status set_replica_aside(const Replica& replica, SnapshotId snapshot_id = SnapshotId());
   // Deletes what a candidate has set aside, once this node's member has every block again. After a
   // copy that has ended otherwise, it takes a paired member that needs no former member.
   void release_set_aside_blocks(PairId id);

@@ -83,8 +83,8 @@ Status ReplicaTable::reuse_former_member(Replica& replica, NodeId source_id,
     return absl::ResourceExhaustedError("no space for a copy beside the kept snapshots");
   const bool may_hold_missing_blocks =
       facts.may_hold_missing_blocks || begin.remirror().has_bad_blocks();
-  if (facts.may_hold_missing_blocks && store_.find_snapshot({id, kPreservedHeadId}) != nullptr &&
-      !make_room(kChunkSize, id)) {
+  if (begin.remirror().has_bad_blocks() &&
+      store_.find_snapshot({id, kPreservedHeadId}) != nullptr && !make_room(kChunkSize, id)) {
     return absl::ResourceExhaustedError("no space for a copy beside the kept blocks");
   }
   spdlog::warn("volume {}: a re-mirror begins on this former member, which keeps its blocks",
@@ -136,10 +136,10 @@ std::optional<pb::KeptBlocks> ReplicaTable::describe_kept_blocks(const Replica& 
   return blocks;
 }
 
-Status ReplicaTable::set_replica_aside(const Replica& replica) {
+Status ReplicaTable::set_replica_aside(const Replica& replica, SnapshotId snapshot_id) {
   const std::uint64_t byte_count = set_aside_copies_.compute_needed_bytes(replica);
   if (compute_unreserved_bytes() < byte_count || !make_room(byte_count, replica.get_id()) ||
-      !set_aside_copies_.add_copy(replica).ok()) {
+      !set_aside_copies_.add_copy(replica, snapshot_id).ok()) {
     return make_error(StatusCode::kResourceExhausted, "no space to set aside a copy of volume {}",
                       format_volume_id(replica.get_id()));
   }

@@ -35,7 +35,7 @@ std::uint64_t SetAsideCopies::compute_needed_bytes(const Replica& replica) const
          store_.get_stored_bytes(replica.get_id());
 }
 
-Status SetAsideCopies::add_copy(const Replica& replica) {
+Status SetAsideCopies::add_copy(const Replica& replica, SnapshotId snapshot_id) {
   const PairId id = replica.get_id();
   const StoredReplica& stored = replica.get_stored();
   pb::ReplicaRecord record;
@@ -58,7 +58,8 @@ Status SetAsideCopies::add_copy(const Replica& replica) {
   while (store_id == 0 || store_.find_replica(store_id) != nullptr)
     store_id = PairId(runtime_.get_random());
   BULKHEAD_RETURN_IF_ERROR(store_.add_snapshot(
-      id, {.id = kClonedHeadId, .sequence = stored.last_sequence, .size = stored.size}));
+      {id, snapshot_id},
+      {.id = kClonedHeadId, .sequence = stored.last_sequence, .size = stored.size}));
   Status status =
       store_.clone_replica({id, kClonedHeadId}, store_id, stored.size, encode_record(record));
   store_.delete_snapshot({id, kClonedHeadId});

@@ -260,6 +260,25 @@ TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesATrimOfALostSource) {
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
+TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesTheRemirrorOfTheSurvivorOntoTheSameTarget) {
+  lose_block_before_cutover();
+  strand_on_primary([&] { writer_.write_zeros({0, kChunkSize}, [](const Status&) {}); });
+  begin_slow_copy(0, 1);
+  ASSERT_TRUE(has_preserved_head());
+  get_client_process(0).crash();
+  kill_server(0);
+  start_server(2);
+  commit_epoch(2, 0, {});
+  force_new_attachment({});
+  world.run_for(1s);
+  publish_config({1, 2});
+  remove_peer(2);
+  proposals.clear();
+  remirror(2, 1);
+  EXPECT_FALSE(has_preserved_head());
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
+}
+
 TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesACompleteCopyWhoseCutoverIsNotCommitted) {
   lose_block_before_cutover();
   strand_overwrite();
@@ -332,9 +351,42 @@ TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOfAPairWithoutKnownBadBlo
   EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
 }
 
-// A known issue. The write has removed the source's mark, and node 1 has heard of none.
-TEST_F(UncommittedOverwriteTest, FullTargetIsExpectedToGiveUpABlockThatNobodyIsKnownToLack) {
+TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOnceTheSourceIsRepaired) {
+  lose_block_before_cutover();
+  strand_write([&] { start_write(writer_, {kChunkSize, kBlockSize}, 'd'); }, 0, 2);
+  world.run_for(100ms);
+  kill_server(2);
+  world.get_fabric().reset_connections(get_host(0));
+  world.get_fabric().heal();
+  start_server(1);
+  ASSERT_EQ(read_value(writer_, kFirstBlock), 'a');
+  fill_target();
+  remirror(0, 1);
+  EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
+  EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, FullTargetKeepsABlockWhoseMarkTheWriteHasRemoved) {
   lose_block_after_cutover();
+  strand_overwrite();
+  kill_server(0);
+  start_server(0);
+  remove_peer(0);
+  fill_target();
+  world.run_for(2s);
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(5s);
+  ASSERT_EQ(servers[0].report.copies(0).state(), pb::CopyReport::TARGET_FULL);
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
+// A known issue. Only the source's peer has lost the block, so the source has had no mark.
+TEST_F(UncommittedOverwriteTest, FullTargetIsExpectedToGiveUpABlockThatNobodyIsKnownToLack) {
+  kill_server(1);
+  remirror(0, 2);
+  write_other_chunks();
+  world.run_for(10s);
+  corrupt_blocks(2, 'a');
   strand_overwrite();
   fill_target();
   begin_slow_copy(0, 1);
