@@ -21,10 +21,10 @@ checksum or by the chunk's version. The snapshot goes with the `KeptBlocks`: whe
 | Leave those blocks to the rejoin after the cutover | An uncommitted write may have been acknowledged, so the new member must have it |
 | Always wait for the snapshot's space | An ordinary crash would stall writes in a small, full zone that has no bad block |
 
-**Cost.** The chunks that the copy changes after the snapshot take space twice until the cutover. If that space is lacking and the pair is known to have had bad blocks, writes
+**Cost.** The chunks that the copy changes after the snapshot take space twice until the cutover. If that space is lacking and the source [has a bad block or is overwriting one](full-target-waited-after-a-repair.md), writes
 wait until an operator adds a server or discards the copy. A copy that stops keeps its reservation until both members have answered. It needs feature level 3.
 
-**What remains.** A full target that knows of no bad block gives up the snapshot, for the reason in the table's last row. A replica with 255 snapshots cannot take it.
+**What remains.** A full target whose source knows of no bad block gives up the snapshot, for the reason in the table's last row. A replica with 255 snapshots cannot take it.
 `FullTargetIsExpectedToGiveUpABlockThatNobodyIsKnownToLack` shows the first as an expected failure.
 
 **Tests.** `UncommittedOverwriteTest`.
