@@ -15,3 +15,6 @@ between the source's repair and the peer's, in which it used to wait. The README
 
 **Tests.** In `UncommittedOverwriteTest`: `FullTargetTakesTheCopyOnceTheSourceIsRepaired`, `FullTargetKeepsABlockWhoseMarkTheWriteHasRemoved`, and the expected failure
 `FullTargetIsExpectedToGiveUpABlockThatNobodyIsKnownToLack`. No test covers the reason.
+
+**Still open.** While the source has a bad block or that record, the target waits even after the forced removal of the source's peer, because it does not learn of the removal.
+`FullTargetIsExpectedToRefuseTheCopyAfterThePeersRemoval` is the expected failure.
