@@ -7,14 +7,14 @@ Writes waited until an operator discarded the copy, and `volume explain` gave th
 
 **Cause.** The target kept the snapshot at any price once it had heard of a bad block, and never forgot that. Placement reported `kept_copy` only for a full stale member.
 
-**Fix.** The source decides. A member records durably that an uncommitted write may have removed one of its marks, until a write finds all earlier ones committed. A full target waits only if the source
+**Fix.** The source decides. A member records durably that an uncommitted write may have removed one of its marks, until a write finds all earlier ones committed, or its peer is lost for good. A full target waits only if the source
 has a bad block or that record. This also protects a block that both members have lost although the target never heard of it. A full former member that keeps needed blocks now gives the reason `kept_copy`.
 
 **Cost.** A write over a bad block stores the replica's record twice more. A full target still gives up the snapshot if only the source's peer lacks the overwritten block. That now includes the time
 between the source's repair and the peer's, in which it used to wait. The README lists this.
 
-**Tests.** In `UncommittedOverwriteTest`: `FullTargetTakesTheCopyOnceTheSourceIsRepaired`, `FullTargetKeepsABlockWhoseMarkTheWriteHasRemoved`, and the expected failure
-`FullTargetIsExpectedToGiveUpABlockThatNobodyIsKnownToLack`. No test covers the reason.
+**What remains.** A source with a block that nobody can repair still makes a full target wait after its peer's removal, because `BeginCopy` has no field that says that the peer is lost.
+`FullTargetIsExpectedToRefuseASourceWithABadBlockAndNoPeer` is the expected failure.
 
-**Still open.** While the source has a bad block or that record, the target waits even after the forced removal of the source's peer, because it does not learn of the removal.
-`FullTargetIsExpectedToRefuseTheCopyAfterThePeersRemoval` is the expected failure.
+**Tests.** In `UncommittedOverwriteTest`: `FullTargetTakesTheCopyOnceTheSourceIsRepaired`, `FullTargetTakesTheCopyAfterThePeersRemoval`, `FullTargetKeepsABlockWhoseMarkTheWriteHasRemoved`, and the expected failure
+`FullTargetIsExpectedToGiveUpABlockThatNobodyIsKnownToLack`. No test covers the reason.

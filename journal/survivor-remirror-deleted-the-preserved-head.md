@@ -15,4 +15,4 @@ Turning the candidate into a former member before the second copy was rejected: 
 
 **Cost.** One read for each piece with an error marker, while the hidden snapshot exists.
 
-**Test.** `UncommittedOverwriteTest.KeptBlockOutlivesTheRemirrorOfTheSurvivorOntoTheSameTarget`. No test sets the snapshot aside.
+**Tests.** `UncommittedOverwriteTest.KeptBlockOutlivesTheRemirrorOfTheSurvivorOntoTheSameTarget` and `UnidentifiedPreservedBlockIsSetAside`.

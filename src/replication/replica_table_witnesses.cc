@@ -127,6 +127,11 @@ void ReplicaTable::update_stored_witnesses(PairId id) {
   const auto found = absent_peers_.find(NodeId(replica->get_peer().node_id()));
   if (found == absent_peers_.end()) return;
   const pb::AbsentNode& peer = found->second;
+  // A lost peer needs no block that an uncommitted write has replaced. See append_write().
+  if (peer.is_lost() && record.may_hold_missing_blocks()) {
+    record.clear_may_hold_missing_blocks();
+    save_record(*replica);
+  }
   if (peer.is_lost()) return waive_witness(*replica);
   if (record.stopped_peer_id() == peer.node_id() &&
       record.stopped_peer_incarnation() == peer.stopped_incarnation()) {

@@ -203,10 +203,10 @@ class UncommittedOverwriteTest : public LastResortTargetTest {
     ASSERT_TRUE(write_value(writer_, {kChunkSize, 2 * kChunkSize}, 'c'));
     world.run_for(1s);
   }
-  void strand_on_primary(absl::FunctionRef<void()> start) {
+  void strand_on_primary(absl::FunctionRef<void()> start, ByteRange range = kFirstBlock) {
     strand_write(start, 0, 2);
     world.run_for(100ms);
-    ASSERT_NE(find_replica(0)->find_uncommitted_write(kFirstBlock), 0);
+    ASSERT_NE(find_replica(0)->find_uncommitted_write(range), 0);
     kill_server(2);
     world.get_fabric().reset_connections(get_host(0));
     world.get_fabric().heal();
@@ -215,7 +215,10 @@ class UncommittedOverwriteTest : public LastResortTargetTest {
   void strand_overwrite() {
     strand_on_primary([&] { start_write(writer_, kFirstBlock, 'd'); });
   }
-  std::optional<char> read_after_loss_of_source() {
+  void strand_write_to_second_block() {
+    strand_on_primary([&] { start_write(writer_, kSecondBlock, 'd'); }, kSecondBlock);
+  }
+  void fail_over_to_survivor() {
     get_client_process(0).crash();
     kill_server(0);
     start_server(2);
@@ -224,6 +227,10 @@ class UncommittedOverwriteTest : public LastResortTargetTest {
     world.run_for(1s);
     publish_config({1, 2});
     remove_peer(2);
+    proposals.clear();
+  }
+  std::optional<char> read_after_loss_of_source() {
+    fail_over_to_survivor();
     world.run_for(30s);
     proposals.clear();
     remirror(2, 3);
@@ -265,18 +272,25 @@ TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesTheRemirrorOfTheSurvivorOntoTh
   strand_on_primary([&] { writer_.write_zeros({0, kChunkSize}, [](const Status&) {}); });
   begin_slow_copy(0, 1);
   ASSERT_TRUE(has_preserved_head());
-  get_client_process(0).crash();
-  kill_server(0);
-  start_server(2);
-  commit_epoch(2, 0, {});
-  force_new_attachment({});
-  world.run_for(1s);
-  publish_config({1, 2});
-  remove_peer(2);
-  proposals.clear();
+  fail_over_to_survivor();
   remirror(2, 1);
   EXPECT_FALSE(has_preserved_head());
   EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, UnidentifiedPreservedBlockIsSetAside) {
+  kill_server(1);
+  remirror(0, 2);
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'n'));
+  write_other_chunks();
+  servers[2].shard->get_store()->repair_blocks(kVolumeId, 0,
+                                               {Buffer::allocate_zeroed(kBlockSize), {0}});
+  world.run_for(10s);
+  strand_on_primary([&] { writer_.write_zeros({0, kChunkSize}, [](const Status&) {}); });
+  begin_slow_copy(0, 1);
+  fail_over_to_survivor();
+  remirror(2, 1);
+  EXPECT_EQ(read_set_aside_block(1), 'a');
 }
 
 TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesACompleteCopyWhoseCutoverIsNotCommitted) {
@@ -324,8 +338,7 @@ TEST_F(UncommittedOverwriteTest, FullTargetKeepsTheBlockIfThePairIsKnownToHaveHa
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
-// A known issue. The preserved blocks can no longer help the source's peer.
-TEST_F(UncommittedOverwriteTest, FullTargetIsExpectedToRefuseTheCopyAfterThePeersRemoval) {
+TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyAfterThePeersRemoval) {
   lose_block_before_cutover();
   strand_overwrite();
   fill_target();
@@ -333,6 +346,17 @@ TEST_F(UncommittedOverwriteTest, FullTargetIsExpectedToRefuseTheCopyAfterThePeer
   commit_epoch(0, 2, {0, 1});
   config.clear_retained_node_id();
   commit_epoch(0, 2, {0, 1});
+  remove_peer(0);
+  remirror(0, 1);
+  EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
+}
+
+// A known issue. The preserved blocks can no longer help the source's peer.
+TEST_F(UncommittedOverwriteTest, FullTargetIsExpectedToRefuseASourceWithABadBlockAndNoPeer) {
+  lose_block_before_cutover();
+  corrupt_blocks(1, 'a');
+  strand_write_to_second_block();
+  fill_target();
   remove_peer(0);
   world.run_for(2s);
   grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
@@ -353,12 +377,7 @@ TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOfAPairWithoutKnownBadBlo
 
 TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOnceTheSourceIsRepaired) {
   lose_block_before_cutover();
-  strand_write([&] { start_write(writer_, {kChunkSize, kBlockSize}, 'd'); }, 0, 2);
-  world.run_for(100ms);
-  kill_server(2);
-  world.get_fabric().reset_connections(get_host(0));
-  world.get_fabric().heal();
-  start_server(1);
+  strand_write_to_second_block();
   ASSERT_EQ(read_value(writer_, kFirstBlock), 'a');
   fill_target();
   remirror(0, 1);
@@ -369,9 +388,6 @@ TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOnceTheSourceIsRepaired) 
 TEST_F(UncommittedOverwriteTest, FullTargetKeepsABlockWhoseMarkTheWriteHasRemoved) {
   lose_block_after_cutover();
   strand_overwrite();
-  kill_server(0);
-  start_server(0);
-  remove_peer(0);
   fill_target();
   world.run_for(2s);
   grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
