@@ -61,8 +61,12 @@ struct Race {
 
 class RaceDriver {
  public:
-  RaceDriver(EventLoop& loop, const RaceOptions& options)
-      : loop_(loop), options_(options), timer_(loop), progressed_at_(loop.get_time()) {}
+  RaceDriver(EventLoop& loop, LeaderElection& election, const RaceOptions& options)
+      : loop_(loop),
+        election_(election),
+        options_(options),
+        timer_(loop),
+        progressed_at_(loop.get_time()) {}
 
   Result<nlohmann::json> run() {
     BULKHEAD_ASSIGN_OR_RETURN(network, create_network(loop_, options_.tls_directory));
@@ -100,10 +104,11 @@ class RaceDriver {
 
   void handle_report(Node& node, const Frame& frame) {
     pb::NodeToPlacement message;
-    if (!frame.parse_into(message)) return;
+    if (!frame.parse_into(message) || !message.has_report()) return;
     node.report = std::move(*message.mutable_report());
     if (node.report.has_description()) node.description = node.report.description();
     if (node.report.has_inventory()) node.inventory = node.report.inventory();
+    election_.record_node_contact(node.get_id());
     if (nodes_by_id_.emplace(node.get_id(), &node).second) targets_.push_back(&node);
     for (const pb::CopyReport& copy : node.report.copies()) {
       if (Race::Side* side = find_side(PairId(copy.volume_id()), &Race::Side::source, node)) {
@@ -262,6 +267,7 @@ class RaceDriver {
   }
 
   EventLoop& loop_;
+  LeaderElection& election_;
   const RaceOptions& options_;
   Timer timer_;
   Time progressed_at_;
@@ -282,9 +288,8 @@ Result<nlohmann::json> run_races(EventLoop& loop, const RaceOptions& options) {
   BULKHEAD_ASSIGN_OR_RETURN(tls, load_tls(options.tls_directory));
   EtcdClient etcd(loop, {.endpoints = options.etcd_addresses, .tls = tls, .zone = options.zone});
   // Otherwise the controller would stand in for placement, and take the nodes away.
-  const LeaderElection election(loop, etcd, kPlacementElectionPrefix, "race-driver",
-                                {[] {}, [] {}});
-  return RaceDriver(loop, options).run();
+  LeaderElection election(loop, etcd, kPlacementElectionPrefix, "race-driver", {[] {}, [] {}});
+  return RaceDriver(loop, election, options).run();
 }
 
 }  // namespace bulkhead::placement_driver
