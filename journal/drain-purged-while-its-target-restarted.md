@@ -10,6 +10,8 @@
 
 **Option not taken.** A delay before the purge would only move the limit, and maintenance can last for hours.
 
-**Cost.** Beside a server that is down for good, such a copy waits until an operator removes that server or purges the volume, or the volume expires. An idle volume of a spread group can have one replica for that long; its first write ends the wait. The check ignores the absent server's snapshots and spread groups, so it can wait for a server that then cannot take the copy.
+**A bug in the first fix.** A second tester killed a member of a live volume, which then had one replica until the deleted volume of its group expired. That wait now ends after a minute.
 
-**Test.** `test_drain_purges_nothing_while_its_target_is_absent`.
+**Cost.** Beside a server that is down for good, such a copy waits until an operator removes that server or purges the volume, or the volume expires. An idle volume of a spread group can have one replica for a minute; its first write ends the wait. The check ignores the absent server's snapshots and spread groups, so it can wait for a server that then cannot take the copy.
+
+**Tests.** `test_drain_purges_nothing_while_its_target_is_absent` and `UndeleteTest.DegradedVolumeOfASpreadGroupAwaitsItsMemberOnlyForAMinute`.

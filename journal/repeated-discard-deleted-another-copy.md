@@ -11,7 +11,10 @@ success, even if the selected copy had only been hidden by another.
 unless it still lists that copy. A report includes the hidden copies, and the controller confirms a discard only when the selected copy is in neither place. If there are hidden copies,
 the command line also sends the member epoch, so that a late retry selects no copy that merely has the same sequence number.
 
-**Tests.** `LastResortTargetTest.RepeatedDiscardOfAFormerMemberLeavesTheCopyThatIsSetAside`, `KeptCopiesTest.RepeatedDiscardLeavesTheOlderCopy` and
+**A gap in that fix.** A second tester repeated a discard after the server's report. A partial former member and the copy that it had set aside had the same sequence number, 0, and the same epoch, so
+both were deleted. The selector now also says whether the copy is set aside.
+
+**Tests.** `KeptCopiesTest.LateRepetitionOfADiscardDoesNotSelectACopyThatIsSetAside`, `LastResortTargetTest.RepeatedDiscardOfAFormerMemberLeavesTheCopyThatIsSetAside`, `KeptCopiesTest.RepeatedDiscardLeavesTheOlderCopy` and
 `KeptCopiesTest.DiscardFailsIfAnotherCopyHasHiddenTheSelectedOne`.
 
 **Cost.** A new field in the protocol. A discard fails, and deletes nothing, if another copy hides the selected one meanwhile. A retry that arrives after the server's report fails as not found.

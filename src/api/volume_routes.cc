@@ -265,6 +265,7 @@ Status read_copy_selector(const RoutedCall& call, pb::CopySelector& selector) {
   body.record_error(check_printable("server", selector.server_name(), kMaxHostLength));
   selector.set_last_sequence(body.get_count("last_sequence"));
   selector.set_member_epoch(body.get_count("member_epoch", 0));
+  if (body.has_field("is_set_aside")) selector.set_is_set_aside(body.get_bool("is_set_aside"));
   selector.set_segment_index(body.get_count("segment", 0));
   return body.finish();
 }

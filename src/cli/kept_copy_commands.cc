@@ -81,6 +81,8 @@ json make_selector(const CliSession& session, const json& document, const json& 
       copy.value("hidden_copy_count", 0) > 0) {
     selector["member_epoch"] = copy.at("member_epoch");
   }
+  if (copy.value("hidden_copy_count", 0) > 0)
+    selector["is_set_aside"] = copy.value("is_set_aside", false);
   return selector;
 }
 

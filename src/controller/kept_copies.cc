@@ -25,6 +25,7 @@ Result<const NodeState*> find_holder(const ZoneState& zone, VolumeId id,
     const auto copy = node.kept_copies.find(id);
     if (copy == node.kept_copies.end() ||
         copy->second.last_sequence() != selector.last_sequence() ||
+        (selector.has_is_set_aside() && copy->second.is_set_aside() != selector.is_set_aside()) ||
         (selector.member_epoch() != 0 && copy->second.member_epoch() != selector.member_epoch())) {
       continue;
     }

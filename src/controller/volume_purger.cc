@@ -18,6 +18,8 @@ constexpr Duration kPurgeScanInterval = std::chrono::milliseconds(500);
 // A new leader's clock may be wrong until it is synchronized, and so may its predecessor's have
 // been.
 constexpr Duration kFirstExpiryDelay = std::chrono::minutes(15);
+// A live volume has one copy for this long before a deleted volume of its spread group gives way.
+constexpr Duration kMaxDegradedWait = std::chrono::minutes(1);
 constexpr std::size_t kMaxExpiriesPerScan = 64;
 constexpr std::uint32_t kPolledEntryCount = 256;
 // A waiting write is one of many, so this part of its node's capacity is purged ahead for the rest.
@@ -351,8 +353,9 @@ void VolumePurger::select_for_copies(PurgeSelector& selector, bool is_for_delete
                                    *pair, NodeId(pair->primary_node_id())));
     }
     // These delay no writer, which would ignore the spread group, so they await a server's return.
-    const bool can_wait =
-        is_for_deleted_volumes || entry.purpose() == "drain" || entry.reason() == "spread_group";
+    const bool can_wait = is_for_deleted_volumes || entry.purpose() == "drain" ||
+                          (entry.reason() == "spread_group" &&
+                           entry.degraded_seconds() < to_seconds(kMaxDegradedWait));
     if (can_wait && has_absent_target(*pair, size_bytes, source_racks)) continue;
     selector.set_volume(*volume);
     // A copy that fits nowhere selects nothing.

@@ -202,7 +202,8 @@ def test_one_of_several_copies_on_a_server_must_be_selected(shared_cluster, tmp_
             cli.run(*command, "--epoch", 5)
             assert selectors.pop() == {"server": "s", "segment": 0, "last_sequence": 9}
 
-        copies[:] = [{**copies[0], "segment": index, "hidden_copy_count": 1} for index in (0, 1)]
+        copies[:] = [{**copies[0], "segment": index, "hidden_copy_count": 1,
+                      "is_set_aside": False} for index in (0, 1)]
         volume["segments"] *= 2
         for action in ("promote", "discard-copy"):
             command = ("volume", action, volume["id"], "--from", "s", "--accept-data-loss")
@@ -210,7 +211,8 @@ def test_one_of_several_copies_on_a_server_must_be_selected(shared_cluster, tmp_
             assert not selectors
             cli.run(*command, "--segment", 1)
             assert selectors.pop() == {
-                "server": "s", "segment": 1, "member_epoch": 5, "last_sequence": 9}
+                "server": "s", "segment": 1, "member_epoch": 5, "last_sequence": 9,
+                "is_set_aside": False}
         listener.shutdown()
 
 

@@ -224,6 +224,19 @@ TEST_F(KeptCopiesTest, RepeatedDiscardLeavesTheOlderCopy) {
   EXPECT_EQ(node.kept_copies[id_].last_sequence(), 2);
 }
 
+TEST_F(KeptCopiesTest, LateRepetitionOfADiscardDoesNotSelectACopyThatIsSetAside) {
+  get_node(NodeId(3)).kept_copies[id_].set_is_set_aside(true);
+  keep_copy(NodeId(3), id_, 7);
+  const auto discard_copy = [&](bool is_set_aside) {
+    return get_code(
+        fmt::format("is_operator: true volume {{name: 'v'}} discard_copy {{server_name: 'server-3' "
+                    "last_sequence: 7 is_set_aside: {}}}",
+                    is_set_aside));
+  };
+  EXPECT_EQ(discard_copy(false), StatusCode::kNotFound);
+  EXPECT_EQ(discard_copy(true), StatusCode::kOk);
+}
+
 TEST_F(KeptCopiesTest, DiscardFailsIfAnotherCopyHasHiddenTheSelectedOne) {
   pb::KeptCopy& listed = get_node(NodeId(3)).kept_copies[id_];
   listed.set_is_set_aside(true);

@@ -106,6 +106,27 @@ TEST_F(UndeleteTest, CopyPurgesOnlyForAReportedShortage) {
   EXPECT_FALSE(get_node(NodeId(1)).configs.contains(id));
 }
 
+TEST_F(UndeleteTest, DegradedVolumeOfASpreadGroupAwaitsItsMemberOnlyForAMinute) {
+  const VolumeId id(
+      call_for_volume("create_volume {name: 'v' size_bytes: 536870912}").config().volume_id());
+  call_for_volume(kSoftDelete);
+  const VolumeId degraded_id = create_volume("degraded");
+  get_node(NodeId(get_volume("degraded").config().mirror().node_id())).process.crash();
+  world_.run_for(10s);
+  recovery_status_ = make_reserved_status();
+  *recovery_status_.mutable_target_reported_free_bytes() = recovery_status_.target_free_bytes();
+  pb::RecoveryEntry& entry = *recovery_status_.add_entries();
+  entry.set_volume_id(degraded_id);
+  entry.set_reason("spread_group");
+  entry.set_purpose("remirror");
+  entry.set_degraded_seconds(50);
+  world_.run_for(3s);
+  EXPECT_TRUE(get_node(NodeId(1)).configs.contains(id));
+  entry.set_degraded_seconds(70);
+  world_.run_for(3s);
+  EXPECT_FALSE(get_node(NodeId(1)).configs.contains(id));
+}
+
 TEST_F(UndeleteTest, CreateWaitsForReservationsAndPurgesOnlyForAReportedShortage) {
   const VolumeId id(
       call_for_volume("create_volume {name: 'v' size_bytes: 536870912}").config().volume_id());
