@@ -388,6 +388,8 @@ TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOnceTheSourceIsRepaired) 
 TEST_F(UncommittedOverwriteTest, FullTargetKeepsABlockWhoseMarkTheWriteHasRemoved) {
   lose_block_after_cutover();
   strand_overwrite();
+  kill_server(0);
+  start_server(0);
   fill_target();
   world.run_for(2s);
   grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
