@@ -42,11 +42,12 @@ class PoolMember {
   [[nodiscard]] const DiskSpace& get_disk_space() const { return disk_space_; }
   // Call it between a checkpoint and the next one.
   void finish_checkpoint() { update_quota(/*may_shrink=*/true); }
+  // Call after an allocation, which may end the request and be deleted before the next step.
+  void update_request();
 
  private:
   [[nodiscard]] std::uint64_t get_committed_count() const;
   [[nodiscard]] SpacePool::Usage describe_usage() const;
-  void update_request();
   SpacePool::Advice update_quota(bool may_shrink);
   void run_step();
 

@@ -533,7 +533,11 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   Status try_submit_allocation(Record record, std::uint64_t byte_count) {
-    if (!request_free_bytes(byte_count)) return try_submit_record(std::move(record));
+    if (!request_free_bytes(byte_count)) {
+      Status status = try_submit_record(std::move(record));
+      if (pool_member_) pool_member_->update_request();
+      return status;
+    }
     return make_error(StatusCode::kUnavailable,
                       "the disk's other shards have not yet released the {} bytes to allocate",
                       byte_count);

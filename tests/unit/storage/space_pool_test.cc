@@ -279,6 +279,14 @@ TEST(SpacePoolTest, GrantedRequestKeepsItsSpaceAgainstAnEarlierShard) {
   EXPECT_GE(pool.stores[0]->get_free_bytes(), kRequestedBytes);
 }
 
+TEST(SpacePoolTest, RequestOfAReplicaThatIsDeletedAtOnceKeepsNoSpace) {
+  SimulatedPool pool(1);
+  ASSERT_TRUE(pool.create_replica(2, PairId(1), 60 * kMiB).ok());
+  pool.stores[2]->delete_replica(PairId(1));
+  pool.world.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(pool.stores[0]->get_disk_space().other_granted_bytes, 0);
+}
+
 TEST(SpacePoolTest, ShardLearnsTheOtherShardsDemandsOfTheSameAttempt) {
   SimulatedPool pool(1);
   const VolumeId id(1);
