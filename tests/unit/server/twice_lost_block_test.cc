@@ -1,0 +1,89 @@
+// A block that its member repairs from a former member, and then loses again.
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Node 1 is a former member with the only intact 'a', and is down. Node 0 has the block's checksum,
+// and its peer, node 3, an error marker whose origin is later than node 1's removal.
+class TwiceLostBlockTest : public testing::Test, public ScriptedZone {
+ protected:
+  static constexpr ByteRange kLostBlock{0, kBlockSize};
+
+  TwiceLostBlockTest() : ScriptedZone({.feature_level = FeatureLevel::kLevel3}) {}
+
+  void SetUp() override {
+    ASSERT_TRUE(write_value(writer_, kLostBlock, 'a'));
+    world.run_for(10s);
+    kill_server(1);
+    corrupt_blocks(0, 'a');
+    remirror(0, 2);
+    ASSERT_TRUE(write_value(writer_, {kBlockSize, kBlockSize}, 'b'));
+    world.run_for(1s);
+    kill_server(2);
+    start_server(1);
+    ASSERT_EQ(read_value(writer_, kLostBlock), 'a');
+    world.run_for(10s);
+    kill_server(1);
+    corrupt_blocks(0, 'a');
+    remirror(0, 3);
+    world.run_for(5s);
+  }
+  void remirror(std::size_t source, std::size_t target) {
+    world.run_for(2s);
+    grant_copy(source, target, pb::CopyGrant::REMIRROR, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    servers.at(source).grants.clear_copies();
+    config.set_were_replicas_created(true);
+    commit_epoch(source, target, {source, target});
+    world.run_for(1s);
+    ASSERT_TRUE(find_replica(source)->is_paired());
+  }
+  void replace_holder_of_checksum() {
+    kill_server(0);
+    commit_epoch(3, 0, {3});
+    start_server(1);
+    remirror(3, 1);
+    world.run_for(60s);
+  }
+  std::optional<char> read_set_aside_block() {
+    Shard& shard = *servers[1].shard;
+    const auto* copy = shard.get_node()->get_replicas().get_set_aside_copies().find_copy(kVolumeId);
+    if (copy == nullptr) return std::nullopt;
+    auto value = std::make_shared<std::optional<char>>();
+    shard.get_store()->read(copy->store_id, kLostBlock, [value](const ReadResult& content) {
+      *value = content.data.as_string_view().front();
+    });
+    world.run_for(1s);
+    return *value;
+  }
+
+  AttachedVolume& writer_ = open_client();
+};
+
+TEST_F(TwiceLostBlockTest, IsRepairedByItsChecksum) {
+  start_server(1);
+  EXPECT_EQ(read_value(writer_, kLostBlock), 'a');
+}
+
+TEST_F(TwiceLostBlockTest, SurvivesACopyFromTheMemberWithAnErrorMarker) {
+  replace_holder_of_checksum();
+  EXPECT_EQ(read_set_aside_block(), 'a');
+}
+
+// A known issue.
+TEST_F(TwiceLostBlockTest, IsExpectedToStayUnreadableWithOnlyAnErrorMarker) {
+  replace_holder_of_checksum();
+  const std::optional<char> value = read_value(writer_, kLostBlock);
+  ASSERT_EQ(value.value_or('a'), 'a');
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
+}
+
+}  // namespace
+}  // namespace bulkhead
