@@ -22,7 +22,8 @@ constexpr auto kErrorKinds = std::to_array<ErrorKind>({
     {"revision_mismatch", StatusCode::kAborted,
      "Another caller keeps changing the volume. Repeat the command."},
     {"pending", StatusCode::kUnavailable,
-     "The zone completes the change by itself. `bulkhead volume show` lists a pending operation."},
+     "Unless the line above names a step to take, the zone completes the change by itself. "
+     "`bulkhead volume show` lists a pending operation."},
     {"unauthenticated", StatusCode::kUnauthenticated,
      "Set `token` in the client configuration to one from an operator's `bulkhead token issue`."},
     {"permission_denied", StatusCode::kPermissionDenied,
