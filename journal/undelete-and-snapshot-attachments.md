@@ -1,6 +1,6 @@
 # The manual said that an undelete revives no snapshot attachment
 
-An independent reading of the manual deleted and undeleted a volume while one of its snapshots was attached and idle. The attachment read the
+A tester of the clients deleted and undeleted a volume while one of its snapshots was attached and idle. The attachment read the
 snapshot again, although the manual said that it would not.
 
 **Cause.** The zone keeps no record of these attachments. One ends when its agent learns of the deletion, and a restorable deletion keeps the snapshots' secrets.
