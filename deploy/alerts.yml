@@ -139,7 +139,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Zone {{ $labels.zone }} has no placement leader, so no copy can start.
+          summary: Zone {{ $labels.zone }} has no placement leader, so only volumes with a waiting writer are copied.
       - alert: BulkheadEtcdMemberDown
         expr: max by (zone, member) (bulkhead_etcd_member_up) == 0
         for: 5m

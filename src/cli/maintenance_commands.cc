@@ -202,7 +202,8 @@ Status check_stop(const CliSession& session) {
   if (const json& ids = forecast.at("unavailable_volume_ids"); !ids.empty()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "without {}, volume {} would have no live copy\nWait until `bulkhead volume "
-                      "list --unhealthy` shows no volume. --json lists all that are affected.",
+                      "list --unhealthy` shows no volume, and `bulkhead recovery status` none with "
+                      "both replicas in one rack. --json lists all that are affected.",
                       selection.get_label(), ids.front().get<std::string>());
   }
   if (const json ids = forecast.value("last_snapshot_volume_ids", json::array()); !ids.empty()) {

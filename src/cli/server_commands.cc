@@ -59,7 +59,8 @@ Status remove_server(const CliSession& session) {
   const std::string query = session.arguments.has("--force") ? "?force=true" : "";
   const std::string name = session.arguments.get_text("SERVER");
   const std::string remedy = fmt::format(
-      "Run `bulkhead server drain {} --zone {}` and stop the server. Use --force only if it is "
+      "If the server runs, empty it with `bulkhead server drain {} --zone {}` and stop it. If it "
+      "is down and still needed, start it. Use --force only if it is "
       "powered off and lost for good.",
       quote_for_shell(name), session.get_zone());
   // Before the removal, which may resume a rebuild and so suspend all calls.

@@ -86,8 +86,9 @@ void FormerMemberPoller::send_requests(PairId id, Poll& poll) {
   if (poll.interval >= kRepairPollInterval) {
     query_config_(id);
     if (is_former_member && !std::exchange(poll.is_logged, true)) {
-      spdlog::warn("volume {}: keeping this former member until both members have all of its data",
-                   format_volume_id(id));
+      spdlog::warn(
+          "volume {}: keeping this former member; `bulkhead volume explain` gives the reason",
+          format_volume_id(id));
     }
   }
   const bool has_missing_blocks =
