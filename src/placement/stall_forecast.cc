@@ -7,37 +7,118 @@ namespace {
 
 using ServerSet = std::set<std::uint32_t>;
 
-// What a copy from `source` would send to its best target, or nothing if it has none.
-std::optional<std::uint64_t> find_missing_bytes(const Scheduler& scheduler, const Node& source,
-                                                const ServerSet& failed_servers,
-                                                const ReportedReplica& replica) {
-  const ZoneMap& zone = scheduler.get_zone();
-  const auto is_usable = [&](const Node& node) {
-    return node.is_in_service() && node.rack != source.rack &&
-           !failed_servers.contains(node.server) &&
-           node.get_room_for(replica.pair_id) >= replica.size_bytes;
-  };
-  const Task* task = scheduler.get_queue().find_task(replica.pair_id);
-  if (task != nullptr && task->assignment && is_usable(zone.get_node(task->assignment->target))) {
-    return task->assignment->remaining_bytes;
+struct ForecastTarget {
+  const Node* node = nullptr;
+  std::uint64_t missing_bytes = 0;  // What a copy would send to it.
+};
+
+// Finds the targets for the pairs of `failed_servers`, in the space that reserve_room() has left.
+class TargetFinder {
+ public:
+  TargetFinder(const Scheduler& scheduler, const ServerSet& failed_servers)
+      : scheduler_(scheduler), zone_(scheduler.get_zone()), failed_servers_(failed_servers) {}
+
+  // The target of the pair's copy, or else the holder of a copy that lacks the least.
+  [[nodiscard]] std::optional<ForecastTarget> find_prepared_target(
+      const ReportedReplica& replica) const {
+    const Task* task = scheduler_.get_queue().find_task(replica.pair_id);
+    if (task != nullptr && task->assignment) {
+      const Node& node = zone_.get_node(task->assignment->target);
+      if (is_usable(node, replica)) return ForecastTarget{&node, task->assignment->remaining_bytes};
+    }
+    std::optional<ForecastTarget> best;
+    for (const NodeIndex index : zone_.find_copy_holders(replica.pair_id)) {
+      const Node& holder = zone_.get_node(index);
+      if (!is_usable(holder, replica)) continue;
+      const std::uint64_t bytes = holder.estimate_missing_bytes(
+          replica.pair_id, replica.stored_bytes, replica.last_sequence);
+      if (!best || bytes < best->missing_bytes) best = ForecastTarget{&holder, bytes};
+    }
+    return best;
   }
-  std::optional<std::uint64_t> missing_bytes;
-  for (const NodeIndex index : zone.find_copy_holders(replica.pair_id)) {
-    const Node& holder = zone.get_node(index);
-    if (!is_usable(holder)) continue;
-    missing_bytes = std::min(missing_bytes.value_or(replica.stored_bytes),
-                             holder.estimate_missing_bytes(replica.pair_id, replica.stored_bytes,
-                                                           replica.last_sequence));
+
+  [[nodiscard]] std::optional<ForecastTarget> find_target(const ReportedReplica& replica) const {
+    if (const auto target = find_prepared_target(replica)) return target;
+    for (const auto& [free_bytes, index] : free_index_ ? *free_index_ : zone_.get_free_index()) {
+      if (free_bytes < replica.size_bytes) break;
+      const Node& node = zone_.get_node(index);
+      if (is_usable(node, replica)) return ForecastTarget{&node, replica.stored_bytes};
+    }
+    for (const NodeIndex index : zone_.find_kept_copy_holders(replica.pair_id)) {
+      const Node& node = zone_.get_node(index);
+      if (is_usable(node, replica)) return ForecastTarget{&node, replica.stored_bytes};
+    }
+    return std::nullopt;
   }
-  if (missing_bytes) return missing_bytes;
-  for (const auto& [free_bytes, index] : zone.get_free_index()) {
-    if (free_bytes < replica.size_bytes) break;
-    if (is_usable(zone.get_node(index))) return replica.stored_bytes;
+
+  // Takes from the pool of `target` what the replica needs beyond the space that it holds there.
+  void reserve_room(const Node& target, const ReportedReplica& replica) {
+    if (!free_index_) free_index_ = zone_.get_free_index();
+    const std::uint64_t needed_bytes = subtract_saturating(
+        replica.size_bytes + target.space.get_free_bytes(), target.get_room_for(replica.pair_id));
+    for (const NodeIndex index : zone_.get_server_nodes(target.server)) {
+      const Node& node = zone_.get_node(index);
+      if (index != target.index &&
+          std::ranges::count(target.description.pool_node_ids(), std::uint64_t{node.id}) == 0) {
+        continue;
+      }
+      const bool is_indexed = free_index_->erase({get_free_bytes(node), index}) > 0;
+      reserved_bytes_[index] += needed_bytes;
+      if (is_indexed) free_index_->emplace(get_free_bytes(node), index);
+    }
   }
-  for (const NodeIndex index : zone.find_kept_copy_holders(replica.pair_id)) {
-    if (is_usable(zone.get_node(index))) return replica.stored_bytes;
+
+ private:
+  [[nodiscard]] std::uint64_t get_reserved_bytes(const Node& node) const {
+    const auto found = reserved_bytes_.find(node.index);
+    return found != reserved_bytes_.end() ? found->second : 0;
   }
-  return std::nullopt;
+  [[nodiscard]] std::uint64_t get_free_bytes(const Node& node) const {
+    return subtract_saturating(node.space.get_free_bytes(), get_reserved_bytes(node));
+  }
+  [[nodiscard]] bool is_usable(const Node& node, const ReportedReplica& replica) const {
+    return node.is_in_service() && node.rack != zone_.get_node(replica.peer).rack &&
+           !failed_servers_.contains(node.server) &&
+           node.get_room_for(replica.pair_id) >= replica.size_bytes + get_reserved_bytes(node);
+  }
+
+  const Scheduler& scheduler_;
+  const ZoneMap& zone_;
+  const ServerSet& failed_servers_;
+  absl::flat_hash_map<NodeIndex, std::uint64_t> reserved_bytes_;
+  std::optional<ZoneMap::FreeIndex> free_index_;  // The zone's, less `reserved_bytes_`.
+};
+
+void set_target(PairForecast& forecast, const std::optional<ForecastTarget>& target) {
+  forecast.has_target = target.has_value();
+  forecast.missing_bytes = target ? target->missing_bytes : 0;
+}
+
+// Gives each written pair room of its own. Prepared targets go first, as in the queue. The other
+// pairs go by falling size, because placement moves small volumes away to make room for a large
+// one.
+void assign_targets(const Scheduler& scheduler, const ServerSet& failed_servers,
+                    std::vector<PairForecast>& forecasts) {
+  TargetFinder finder(scheduler, failed_servers);
+  std::vector<PairForecast*> unassigned;
+  std::ranges::stable_sort(forecasts, {}, &PairForecast::missing_bytes);
+  for (PairForecast& forecast : forecasts) {
+    if (!forecast.is_written || !forecast.has_survivor) continue;
+    if (const auto target = finder.find_prepared_target(*forecast.replica)) {
+      set_target(forecast, target);
+      finder.reserve_room(*target->node, *forecast.replica);
+    } else {
+      unassigned.push_back(&forecast);
+    }
+  }
+  std::ranges::stable_sort(unassigned, std::greater(), [](const PairForecast* forecast) {
+    return forecast->replica->size_bytes;
+  });
+  for (PairForecast* forecast : unassigned) {
+    const auto target = finder.find_target(*forecast->replica);
+    set_target(*forecast, target);
+    if (target) finder.reserve_room(*target->node, *forecast->replica);
+  }
 }
 
 // An inventory includes replicas that wait for a witness, but a list of degraded replicas has only
@@ -104,11 +185,11 @@ ServerSet list_member_servers(const ZoneMap& zone, PairId id) {
   return servers;
 }
 
-}  // namespace
-
-std::vector<PairForecast> forecast_failure(const Scheduler& scheduler, const ServerSet& servers,
-                                           Time now) {
+// Without their stalls, and each with the target that it would have alone.
+std::vector<PairForecast> list_affected_pairs(const Scheduler& scheduler, const ServerSet& servers,
+                                              Time now) {
   const ZoneMap& zone = scheduler.get_zone();
+  const TargetFinder finder(scheduler, servers);
   std::vector<PairForecast> forecasts;
   absl::flat_hash_set<PairId> lost_ids;
   for (const std::uint32_t server : servers) {
@@ -121,9 +202,7 @@ std::vector<PairForecast> forecast_failure(const Scheduler& scheduler, const Ser
             &replica, zone.is_recently_written(replica, now),
             is_survivor(scheduler, peer, replica.pair_id) && !servers.contains(peer.server)};
         if (forecast.has_survivor) {
-          const auto bytes = find_missing_bytes(scheduler, peer, servers, replica);
-          forecast.has_target = bytes.has_value();
-          forecast.missing_bytes = bytes.value_or(0);
+          set_target(forecast, finder.find_target(replica));
         } else if (!lost_ids.insert(replica.pair_id).second) {
           continue;
         }
@@ -131,6 +210,14 @@ std::vector<PairForecast> forecast_failure(const Scheduler& scheduler, const Ser
       }
     }
   }
+  return forecasts;
+}
+
+}  // namespace
+
+std::vector<PairForecast> forecast_failure(const Scheduler& scheduler, const ServerSet& servers,
+                                           Time now) {
+  std::vector<PairForecast> forecasts = list_affected_pairs(scheduler, servers, now);
   estimate_stalls(scheduler, forecasts);
   return forecasts;
 }
@@ -165,12 +252,10 @@ Result<pb::StopForecast> forecast_stop(const Scheduler& scheduler, const pb::For
     result.add_server_names(name);
     servers.insert(server);
   }
-  std::uint64_t free_bytes = 0;
-  for (const Node& node : zone.get_nodes()) {
-    if (node.is_in_service() && !servers.contains(node.server))
-      free_bytes += node.space.get_free_share();
-  }
-  for (const PairForecast& forecast : forecast_failure(scheduler, servers, now)) {
+  std::vector<PairForecast> forecasts = list_affected_pairs(scheduler, servers, now);
+  assign_targets(scheduler, servers, forecasts);
+  estimate_stalls(scheduler, forecasts);
+  for (const PairForecast& forecast : forecasts) {
     const ReportedReplica& replica = *forecast.replica;
     if (!servers.contains(zone.get_node(replica.peer).server) &&
         is_peer_unconfirmed(scheduler, replica))
@@ -185,13 +270,10 @@ Result<pb::StopForecast> forecast_stop(const Scheduler& scheduler, const pb::For
       }
     }
     if (!forecast.is_written || !forecast.has_survivor) continue;
-    const std::uint64_t needed_bytes =
-        replica.rules.has_reserved_standby() ? 0 : replica.size_bytes;
-    if (!forecast.stall_seconds || needed_bytes > free_bytes) {
+    if (!forecast.stall_seconds) {
       result.set_no_target_count(result.no_target_count() + 1);
       continue;
     }
-    free_bytes -= needed_bytes;
     result.set_expected_stall_seconds(
         std::max(result.expected_stall_seconds(), *forecast.stall_seconds));
     if (forecast.stall_seconds > kLongStallSeconds) {

@@ -109,5 +109,121 @@ TEST_F(StallForecastTest, LargestSizeCanBeCreatedAndNoLargerOne) {
   EXPECT_EQ(get_status().largest_pair_bytes(), 0);
 }
 
+// The written pairs are on the nodes 0 and 1. The other nodes are possible targets.
+class StopTargetTest : public testing::Test {
+ protected:
+  StopTargetTest() {
+    add_server({0}, 500 * kGiB);
+    add_server({1}, 500 * kGiB);
+  }
+
+  // The nodes share one disk.
+  void add_server(const std::vector<NodeIndex>& indexes, std::uint64_t free_bytes) {
+    for (const NodeIndex index : indexes) {
+      pb::NodeDescription& description = descriptions_.emplace_back();
+      description.mutable_member()->set_node_id(index + 1);
+      description.mutable_member()->set_server_name(fmt::format("server-{}", indexes[0]));
+      description.set_rack(fmt::format("rack-{}", indexes[0]));
+      description.set_capacity_bytes(kTiB);
+      description.set_bandwidth_bytes_per_second(kGiB);
+      for (const NodeIndex other : indexes) description.add_pool_node_ids(other + 1);
+      scheduler_.add_node(description);
+      reports_[index].mutable_inventory();
+      reports_[index].set_provisioned_bytes(kTiB - free_bytes / indexes.size());
+    }
+    scheduler_.set_registered_nodes(descriptions_);
+  }
+
+  void add_written_pair(std::uint64_t id, std::uint64_t size_bytes) {
+    for (const NodeIndex index : {0, 1}) {
+      pb::ReplicaReport& replica = *reports_[index].mutable_inventory()->add_replicas();
+      replica.set_volume_id(id);
+      replica.set_size_bytes(size_bytes);
+      replica.set_stored_bytes(kMiB);
+      replica.set_write_count(10);
+      replica.set_is_primary(index == 0);
+      replica.set_peer_node_id(2 - index);
+    }
+  }
+
+  std::uint64_t count_pairs_without_target() {
+    for (const Time end = now_ + seconds(3); now_ < end; now_ += std::chrono::milliseconds(100)) {
+      for (auto& [index, report] : reports_) scheduler_.handle_report(index, report, now_);
+      scheduler_.advance(now_, {});
+    }
+    pb::ForecastStop request;
+    request.set_server_name("server-0");
+    return forecast_stop(scheduler_, request, 1, now_).value().no_target_count();
+  }
+
+  Time now_{seconds(1000)};
+  Scheduler scheduler_{Policy(), 1, now_};
+  std::vector<pb::NodeDescription> descriptions_;
+  std::map<NodeIndex, pb::NodeReport> reports_;
+};
+
+TEST_F(StopTargetTest, FreeSpaceOfTheSourceIsNoRoom) {
+  add_server({2}, 100 * kGiB);
+  add_written_pair(1, 64 * kGiB);
+  add_written_pair(2, 36 * kGiB);
+  EXPECT_EQ(count_pairs_without_target(), 0);
+  add_written_pair(3, kGiB);
+  EXPECT_EQ(count_pairs_without_target(), 1);
+}
+
+TEST_F(StopTargetTest, RemaindersOfSeveralTargetsAreNoRoom) {
+  add_server({2}, 100 * kGiB);
+  add_server({3}, 100 * kGiB);
+  for (const std::uint64_t id : {1, 2, 3}) add_written_pair(id, 64 * kGiB);
+  EXPECT_EQ(count_pairs_without_target(), 1);
+}
+
+TEST_F(StopTargetTest, FreeSpaceOfAPoolCountsOnce) {
+  add_server({2, 3}, 100 * kGiB);
+  for (const std::uint64_t id : {1, 2}) add_written_pair(id, 64 * kGiB);
+  EXPECT_EQ(count_pairs_without_target(), 1);
+}
+
+TEST_F(StopTargetTest, SmallPairLeavesTheLargestTargetToALargePair) {
+  add_server({2}, 100 * kGiB);
+  add_server({3}, 40 * kGiB);
+  add_written_pair(1, 30 * kGiB);
+  add_written_pair(2, 90 * kGiB);
+  EXPECT_EQ(count_pairs_without_target(), 0);
+}
+
+TEST_F(StopTargetTest, CandidateNeedsNoFurtherRoom) {
+  add_server({2}, 64 * kGiB);
+  for (const std::uint64_t id : {1, 2}) add_written_pair(id, 64 * kGiB);
+  pb::CandidateReport& candidate = *reports_[2].add_candidates();
+  candidate.set_volume_id(1);
+  candidate.set_size_bytes(64 * kGiB);
+  candidate.set_is_reserved_standby(true);
+  EXPECT_EQ(count_pairs_without_target(), 0);
+}
+
+TEST_F(StallForecastTest, EveryServerOfAZoneThatIs92PercentFullHasTargets) {
+  constexpr int kVolumeCount = 4000;
+  const auto get_size = [](int index) { return (index % 50 == 0 ? 16 : 1 + index % 4) * kGiB; };
+  std::uint64_t total_bytes = 0;
+  for (int index = 0; index < kVolumeCount; ++index) total_bytes += 2 * get_size(index);
+  options_.server_count = 30;
+  options_.servers_per_rack = 3;
+  options_.server_capacity = total_bytes * 100 / 92 / options_.server_count;
+  options_.settings.is_standby_enabled = true;
+  auto& zone = create_zone();
+  zone.set_copies_instant(true);
+  for (int index = 0; index < kVolumeCount; ++index) {
+    ASSERT_TRUE(zone.create_volume({.size_bytes = get_size(index), .writes_per_second = 10}).ok());
+    if (index % 200 == 0) zone.run_for(std::chrono::milliseconds(100));
+  }
+  zone.run_for(seconds(20));
+  for (std::size_t server = 0; server < options_.server_count; ++server) {
+    const pb::StopForecast result = forecast(FluidZone::get_server_name(server)).value();
+    EXPECT_GT(result.written_count(), 200);
+    EXPECT_EQ(result.no_target_count(), 0) << "server " << server;
+  }
+}
+
 }  // namespace
 }  // namespace bulkhead::placement
