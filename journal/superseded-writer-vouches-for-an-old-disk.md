@@ -23,7 +23,17 @@ An agent derives it from the boot id and the inode of the lock that it holds. Th
 could come back with an old disk.
 
 **Cost.** Any other succession takes one write to etcd for each pair, and waits while no controller answers. That includes the first write after a reboot of the compute
-host. A succession from before feature level 3 is not recorded. A copy of a running host's memory has the same boot id, writer id and number as its original, and cannot be told from it.
+host. A copy of a running host's memory has the same boot id, writer id and number as its original, and cannot be told from it.
 
-**Tests.** `WitnessTest.SupersededWriterDoesNotVerifyAnOldDiskThatForgotItsSuccessor` and the three tests after it,
+**Second fix.** A succession from before feature level 3 was not recorded. The superseded client therefore verified an old disk during an upgrade, and a reading of the code
+showed that it still did after the level had risen. A `min_witness_number` of 0 now means that successions are unknown, and then no client with a number is a witness.
+The controller gives a pair the number 1 if it creates it at level 3. For an older pair, the primary proposes the current number at its writer's first request at that level.
+A member whose config has a number records successions even if it has not heard of the level.
+
+Testing the node's own feature level would not have been enough: an old disk stores the new level when it registers, and would pass after one more restart.
+
+This costs one write to etcd for each written pair after the upgrade. Until then, a member that restarts while its peer is away waits for that peer or its forced removal,
+as it does without a writer. A rolling upgrade does not wait, because a restarted server pairs with its peers. A server of an earlier release needs no witness at all.
+
+**Tests.** `Level2WitnessTest`, `FeatureLevelTest.OnlyAPairThatIsCreatedAtLevel3HasAMinimumWitnessNumber`, `WitnessTest.SupersededWriterDoesNotVerifyAnOldDiskThatForgotItsSuccessor` and the three tests after it,
 `WitnessPolicyTest.SuccessionOutlastsTheLeaderAndKeepsTheEpoch`, and `succession.pml` with three controls.

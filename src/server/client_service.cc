@@ -136,10 +136,10 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   if (!replica.is_primary() || open.epoch() != replica.get_epoch()) return;
   record_last_writer(replica, open);
   // An old disk may have forgotten another client's writes together with that client's id and
-  // number. So neither a client that has only read nor a superseded one is a witness.
-  const std::uint64_t min_number =
-      std::max<std::uint64_t>(1, replica.get_config().min_witness_number());
-  if (!open.has_writer_number() || open.writer_number() >= min_number)
+  // number. So neither a client that has only read nor a superseded one is a witness. Without a
+  // min_witness_number, any client that has a number may have been superseded.
+  const std::uint64_t min_number = replica.get_config().min_witness_number();
+  if (!open.has_writer_number() || (min_number != 0 && open.writer_number() >= min_number))
     context_.replicas.verify_replica(replica);
 }
 

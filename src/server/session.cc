@@ -330,6 +330,8 @@ bool Session::establish_writer(Replica& replica) {
     claim_.reserve_number(context_.replicas, replica);
   } else if (!claim_.is_accepted()) {
     propose_early_succession(replica);
+  } else if (replica.get_config().min_witness_number() == 0) {
+    propose_current_writer(replica);
   }
   if (!context_.replicator.record_writer(replica, is_writer ? writer_id_ : 0)) return false;
   if (const std::optional<std::uint64_t> number = claim_.take_offer()) {
@@ -378,8 +380,24 @@ void Session::propose_early_succession(const Replica& replica) {
   propose_succession(replica, number);
 }
 
+// A pair from before feature level 3 may have had successions that the controller does not know,
+// so its writer is no witness until the controller has recorded the current number.
+void Session::propose_current_writer(const Replica& replica) {
+  const std::uint64_t number = replica.get_record().writer_number();
+  if (number == 0 || early_succession_timer_.is_pending() || !can_record_succession(replica))
+    return;
+  early_succession_timer_.start(kEarlySuccessionRetryInterval, [this] { advance_if_current(); });
+  propose_succession(replica, number);
+}
+
 bool Session::is_succession_unrecorded(const Replica& replica, std::uint64_t number) const {
   return replica.get_config().min_witness_number() < number && claim_.has_rival(replica) &&
+         can_record_succession(replica);
+}
+
+// A peer may pass on a config of level 3 before the controller has announced that level.
+bool Session::can_record_succession(const Replica& replica) const {
+  return replica.get_config().min_witness_number() != 0 ||
          context_.proofs.lease_source.get_feature_level() >= FeatureLevel::kLevel3;
 }
 

@@ -127,7 +127,9 @@ class Session {
   bool establish_writer(Replica& replica);
   bool prepare_succession(Replica& replica);
   void propose_early_succession(const Replica& replica);
+  void propose_current_writer(const Replica& replica);
   [[nodiscard]] bool is_succession_unrecorded(const Replica& replica, std::uint64_t number) const;
+  [[nodiscard]] bool can_record_succession(const Replica& replica) const;
   void propose_succession(const Replica& replica, std::uint64_t number);
   [[nodiscard]] bool needs_holder_session(const Replica& replica) const;
   void start_admitted_reads(Replica& replica, Time now);

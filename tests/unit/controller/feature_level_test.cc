@@ -164,6 +164,22 @@ TEST_F(SummaryUpgradeTest, LargeConfigIsExpectedToLackTheSummaryAtLevel2) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(config.has_snapshot_summary()), "has_snapshot_summary");
 }
 
+TEST_F(FeatureLevelTest, OnlyAPairThatIsCreatedAtLevel3HasAMinimumWitnessNumber) {
+  const auto get_number = [&](VolumeId id) {
+    return get_leader().controller.get_term()->get_zone().volumes.find(id)->min_witness_number();
+  };
+  start_at_level_1();
+  const VolumeId old_id = create_volume("old");
+  start_placement();
+  world_.run_for(10s);
+  call_for_volume("volume {name: 'old'} attach_volume {host: 'h'}");
+  EXPECT_EQ(get_number(old_id), 0);
+  const pb::Volume volume =
+      call_for_volume("create_volume {name: 's' size_bytes: 2097152 segment_size_bytes: 1048576}");
+  for (const std::uint64_t index : {0, 1})
+    EXPECT_EQ(get_number(VolumeId(volume.config().volume_id() + index)), 1);
+}
+
 TEST_F(FeatureLevelTest, RebuildWithoutReportsAsksForARetryAndNotForAnUpgrade) {
   for (FakeNode& node : nodes_) node.process.pause();
   roll_back_etcd({{kFormatKey, "1"}, {kRebuildKey, ""}});

@@ -238,6 +238,7 @@ TEST_F(FormerMemberTest, ItsCommittedWriteStopsTheMembersThatLackIt) {
 }
 
 TEST_F(FormerMemberTest, ItsCommittedWriteStopsNobodyIfTheWriterHasProvenItUnacknowledged) {
+  enable_writer_witness();
   const auto old_disk = servers[0].medium->get_image();
   world.get_fabric().block_link(get_host(0), "client-0");
   const PendingWrite write = start_write(volume_, kWrittenBlock, 'b');

@@ -72,6 +72,9 @@ class ScriptedZone {
                     std::initializer_list<std::size_t> recipients);
   void publish_config(std::initializer_list<std::size_t> recipients);
   void force_new_attachment(std::initializer_list<std::size_t> recipients);
+  void set_feature_level(FeatureLevel level);
+  // The controller then records successions as at feature level 3, so a writer can be a witness.
+  void enable_writer_witness();
   void announce_absence(std::size_t recipient, const pb::AbsentNode& node);
   // Forces the removal of the peer of the running node `index`, which then needs no witness. The
   // test may still bring that peer back.

@@ -1,6 +1,5 @@
 // What lets a restarted replica serve, or be copied, while its peer is away.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/server/scripted_zone.h"
@@ -29,7 +28,7 @@ class WitnessTest : public testing::Test, public ScriptedZone {
     servers[0].medium->restore(image);
   }
   // Only node 1, which is down, knows of the write 'b' of the client that superseded `writer_`.
-  void restart_without_write_of_successor() {
+  void supersede_writer_and_restore_disk() {
     const sim::Medium::Image image = servers[0].medium->get_image();
     world.get_fabric().set_isolated("client-0", true);
     ASSERT_TRUE(write_value(open_client(), kWitnessedBlock, 'b'));
@@ -39,6 +38,9 @@ class WitnessTest : public testing::Test, public ScriptedZone {
     servers[0].medium->restore(image);
     world.get_fabric().reset_connections("client-0");
     world.get_fabric().heal();
+  }
+  void restart_without_write_of_successor() {
+    ASSERT_NO_FATAL_FAILURE(supersede_writer_and_restore_disk());
     start_server(0);
   }
   void crash_members_and_writer() {
@@ -122,13 +124,43 @@ TEST_F(WitnessTest, SupersededWriterDoesNotVerifyAnOldDiskThatForgotItsSuccessor
 class Level2WitnessTest : public WitnessTest {
  protected:
   Level2WitnessTest() : WitnessTest(FeatureLevel::kLevel2) {}
+  void raise_feature_level() {
+    set_feature_level(FeatureLevel::kLevel3);
+    world.run_for(1s);
+  }
 };
 
-// A known issue: a controller of that level records no succession.
-TEST_F(Level2WitnessTest, SupersededWriterIsExpectedToVerifyAnOldDisk) {
+TEST_F(Level2WitnessTest, SupersededWriterDoesNotVerifyAnOldDisk) {
   ASSERT_NO_FATAL_FAILURE(restart_without_write_of_successor());
-  const std::optional<char> value = read_value(writer_, kWitnessedBlock);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, 'a'), "value");
+  EXPECT_EQ(read_value(writer_, kWitnessedBlock), std::nullopt);
+  EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::UNPROVEN);
+  start_server(1);
+  EXPECT_EQ(read_in_new_client(), 'b');
+}
+
+TEST_F(Level2WitnessTest, WriterThatWasSupersededBeforeLevel3DoesNotVerifyAnOldDiskAfterwards) {
+  ASSERT_NO_FATAL_FAILURE(supersede_writer_and_restore_disk());
+  raise_feature_level();
+  start_server(0);
+  world.run_for(2s);
+  restart_server(0);
+  EXPECT_EQ(read_value(writer_, kWitnessedBlock), std::nullopt);
+  EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::UNPROVEN);
+}
+
+TEST_F(Level2WitnessTest, WriterIsAWitnessAfterItsFirstRequestAtLevel3) {
+  raise_feature_level();
+  EXPECT_EQ(read_value(writer_, kWitnessedBlock), 'a');
+  world.run_for(1s);
+  kill_server(1);
+  restart_server(0);
+  EXPECT_EQ(read_value(writer_, kWitnessedBlock), 'a');
+}
+
+TEST_F(Level2WitnessTest, MemberThatMissedTheLevelRecordsSuccessionsOnceItsConfigHasANumber) {
+  enable_writer_witness();
+  ASSERT_NO_FATAL_FAILURE(restart_without_write_of_successor());
+  EXPECT_EQ(read_value(writer_, kWitnessedBlock), std::nullopt);
 }
 
 TEST_F(WitnessTest, SuccessorVerifiesIt) {
