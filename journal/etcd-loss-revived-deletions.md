@@ -22,9 +22,22 @@ knowledge and kept the backup's list.
 until every server has been in contact would fill all servers, because a large zone always has one that is away. Tenants cannot move volumes at will, and a shard
 has room for some thousands of tombstones, so that rule is affordable for the pairs that have moved.
 
-**What no fix can cover.** If a backup lists the volume, both members have had new disks since, and every list has displaced the tombstone, the volume appears as
-unconfirmed until `rebuild discard-volume`. The zone's disks are then the same as if the volume had never been deleted and had lost both replicas, which must be
-reported. To tell them apart, servers would have to keep every tombstone for as long as any backup may exist, which they cannot know. It takes the loss of etcd and of two disks.
+**Still open.** If a backup lists the volume, both members have had new disks since, and every list has displaced the tombstone, the volume is listed again.
+The backup and the disks are then the same as if the volume had never been deleted and had lost both replicas. It takes the loss of etcd and of two disks.
+`HintTest.DisplacedPurgeIsExpectedToBeListedAfterTheLossOfBothDisks` is the expected failure. Two fixes were built and tested, and both failed:
+
+| Attempt | Result |
+|---|---|
+| Drop a record that nobody reports if both members are replaced | The purged volume stayed away. But a volume that was never deleted also became `not found`, with no trace of its loss (`LossOfBothDisksOfAVolumeIsReportedAfterARebuild`) |
+| Store every tombstone as a hint on two other servers, and never release it | The purged volume stayed away until the hints were full, after 9,039 purges in a zone of four shards. After 10,000 it was listed again, and an attach with one member away stayed `pending`, because its hint had no room |
+
+No server can know how long a backup is kept, so any bounded list of tombstones only moves that limit. Servers could instead store the ids of all live volumes, which is bounded. That
+was not built: it is a second replicated directory, it covers no volume from before it, and its own loss would hide a lost volume as in the first attempt.
+
+The attempts showed another fault. `rebuild accept` confirmed such a record, although the documents said that it stays in doubt. The zone then stated that the purged volume had lost its
+disks, and refused `rebuild discard-volume`. A record of which no node reports any segment or hint now stays unconfirmed, with the reason that it may have been deleted.
+The cost is one `rebuild accept-volume` for a volume that has really lost both replicas. The tests are `VolumeOfADisplacedPurgeStaysInDoubtUntilItIsDiscarded` and
+`SegmentedVolumeStaysInDoubtOnlyIfNoSegmentIsReported`.
 
 Below feature level 3 a deletion waits for both members. A server of an earlier release stores neither hints nor snapshot summaries, and a new controller cannot change that.
 

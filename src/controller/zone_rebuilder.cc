@@ -179,6 +179,7 @@ void ZoneRebuilder::merge_report(const pb::Register& registration) {
     if (hint.is_deleted()) {
       merge_tombstone(hint.volume_id());
     } else if (Volume* volume = merge_config(hint)) {
+      volume->has_hint = true;
       volume->has_first_hint |=
           hint.version() == volume->record.version() && !hint.were_replicas_created();
     }
@@ -351,8 +352,29 @@ bool ZoneRebuilder::is_accepted(const Volume& volume) const {
   const NodeId mirror_id(volume.record.mirror_node_id());
   // A member that has no replica is evidence that the volume was deleted or has moved.
   if (lacks_replica(volume, primary_id) || lacks_replica(volume, mirror_id)) return false;
+  // Nothing shows whether it has lost every replica, or was purged and its tombstone displaced.
+  if (is_known_only_from_backup(volume)) return false;
   // The removal of a lost member is not enough: a late server may hold a hint in its place.
   return is_zone_accepted();
+}
+
+// Whether this is the first pair of a volume of which no node has reported any pair.
+bool ZoneRebuilder::is_known_only_from_backup(const Volume& volume) const {
+  const VolumeId id(volume.record.volume_id());
+  const auto is_unreported = [](const Volume& pair) {
+    return pair.holder_ids.empty() && !pair.has_hint;
+  };
+  if (id != get_owner_id(volume.record) || !is_unreported(volume)) return false;
+  if (!volume.record.has_layout()) return true;
+  for (std::uint64_t index = 1; index < count_segments(volume.record.layout()); ++index) {
+    const auto segment = volumes_.find(id + index);
+    // A stored segment that is not in doubt was confirmed by an earlier rebuild.
+    if (segment != volumes_.end() ? !is_unreported(segment->second)
+                                  : zone_.volumes.find(id + index) != nullptr) {
+      return false;
+    }
+  }
+  return true;
 }
 
 bool ZoneRebuilder::lacks_replica(const Volume& volume, NodeId id) const {

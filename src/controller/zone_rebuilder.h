@@ -40,6 +40,7 @@ class ZoneRebuilder {
     std::uint64_t pending_snapshot_id = 0;  // In the latest config of a first segment.
     // The complete candidates in the epoch of `record`, by source.
     std::map<NodeId, NodeId> candidate_ids;
+    bool has_hint = false;
     bool has_first_hint = false;  // A node has a hint of its latest config, with its first members.
     bool has_live_segment = false;  // Other than its own pair.
 
@@ -72,6 +73,7 @@ class ZoneRebuilder {
   [[nodiscard]] bool is_discarded(VolumeId id) const;
   [[nodiscard]] bool is_zone_accepted() const;
   [[nodiscard]] bool is_accepted(const Volume& volume) const;
+  [[nodiscard]] bool is_known_only_from_backup(const Volume& volume) const;
   [[nodiscard]] bool is_blank(const Volume& volume) const;
   [[nodiscard]] bool is_unfinished_clone(const Volume& volume) const;
   [[nodiscard]] bool was_deleted(const Volume& volume) const;

@@ -333,7 +333,7 @@ TEST_F(HintTest, PurgeOutlivesEtcdAndTheDisksOfBothMembers) {
 }
 
 // A known issue: the zone's disks are the same as if the volume had lost both replicas.
-TEST_F(HintTest, DisplacedPurgeOutlivesEtcdAndTheDisksOfBothMembers) {
+TEST_F(HintTest, DisplacedPurgeIsExpectedToBeListedAfterTheLossOfBothDisks) {
   const std::vector<Etcd::Entry> backup = read_all_keys();
   call_for_volume(kPurge);
   replace_disks_of_members();
@@ -342,6 +342,42 @@ TEST_F(HintTest, DisplacedPurgeOutlivesEtcdAndTheDisksOfBothMembers) {
   ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   EXPECT_NONFATAL_FAILURE(
       EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound), "get_volume");
+}
+
+TEST_F(HintTest, VolumeOfADisplacedPurgeStaysInDoubtUntilItIsDiscarded) {
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  call_for_volume(kPurge);
+  replace_disks_of_members();
+  for (FakeNode& node : nodes_) node.deleted_volume_ids.clear();
+  lose_etcd(backup);
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_THAT(get_volume("v").health_reason(), testing::HasSubstr("may have been deleted"));
+  EXPECT_EQ(control_rebuild("DISCARD", id_), StatusCode::kOk);
+  EXPECT_EQ(get_code("volume {name: 'v'} get_volume {}"), StatusCode::kNotFound);
+}
+
+TEST_F(HintTest, SegmentedVolumeStaysInDoubtOnlyIfNoSegmentIsReported) {
+  // Segment 1 is on nodes 3 and 4.
+  for (const char* name_and_size : {"'one' size_bytes: 1048576", "'two' size_bytes: 2097152"}) {
+    call_for_volume(
+        fmt::format("create_volume {{name: {} segment_size_bytes: 1048576}}", name_and_size));
+  }
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  replace_disks_of_members();
+  lose_etcd(backup);
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_THAT(get_volume("one").health_reason(), testing::HasSubstr("may have been deleted"));
+  EXPECT_THAT(get_volume("two").health_reason(), testing::HasSubstr("has lost its disk"));
+}
+
+TEST_F(HintTest, LossOfBothDisksOfAVolumeIsReportedAfterARebuild) {
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  replace_disks_of_members();
+  lose_etcd(backup);
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
+  EXPECT_EQ(control_rebuild("ACCEPT", id_), StatusCode::kOk);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::UNAVAILABLE);
 }
 
 TEST_F(HintTest, AnotherServerTakesTheHintOfAHolderThatStops) {
