@@ -1434,6 +1434,9 @@ components:
           type: array
           items: {type: string}
           description: Servers that are down and may hold the last copy of a bad block. Reads of such a block wait for them
+        may_have_unknown_former_member:
+          type: boolean
+          description: If so, reads of a bad block wait for a server that a rebuild may lack, until the rebuild is accepted
         recovery:
           description: Null if the volume is not in the queue, or with `recovery_error`
           oneOf: [{$ref: "#/components/schemas/RecoveryEntry"}, {type: "null"}]

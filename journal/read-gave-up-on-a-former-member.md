@@ -23,8 +23,11 @@ cutover drops unless that server may still hold a copy.
 node that has not reported since a rebuild or has not been upgraded. One that has been back has reported its kept copies, and counts by that report. A later leader knows only that it had
 some, and counts it for every pair. The cost is that a read of a block that is lost may wait for a server that never held it.
 
-**What remains.** A rebuild cannot know a server that is away, is in no backup, and is named by no config. Storing the removed members in every config would cover that. It was not built, because
-that read would wait for a node without a record, which no operator could name or remove. `RebuildWithoutABackupIsExpectedToForgetARemovedMemberThatIsAway` is its expected failure. The read fails, and a read after that server's return succeeds.
+**Third fix.** A rebuild cannot know a server that is away, is in no backup, and is named by no config, so the timeout still applied to it. Storing the removed members in every config
+was rejected, because the read would wait for a node without a record, which no operator could name or remove. But the zone already has a state for servers that it may
+not know: the rebuild is unaccepted. In that state the controller's answer includes a node id that never answers, so the read waits, and `volume explain` says why.
+`rebuild accept` declares that every server has reported. For an unknown server it therefore is what a forced removal is for a known one, and the read then fails.
+The cost is that a read of a block that is lost waits until the accept.
 
 **Tests.** `InheritedBadBlockTest.ReadWaitsForAsLongAsTheFormerMemberMayReturn` and `ReadFailsOnceTheFormerMemberHasBeenRemoved`,
-`KeptCopiesTest.RemovedMemberMayHoldACopyWhileItIsAwayOrReportsOne`, `NodeThatIsAwaySinceARebuildMayHoldACopy`, `AbsentNodeMayHoldACopyIfItIsNotUpgradedOrHasReportedOne`, and `test_explanation_names_the_former_member_that_a_read_waits_for`.
+`KeptCopiesTest.RemovedMemberMayHoldACopyWhileItIsAwayOrReportsOne`, `NodeThatIsAwaySinceARebuildMayHoldACopy`, `UnknownNodeMayHoldACopyUntilTheRebuildIsAccepted`, `test_read_waits_for_a_former_member_that_a_rebuild_does_not_know`, `AbsentNodeMayHoldACopyIfItIsNotUpgradedOrHasReportedOne`, and `test_explanation_names_the_former_member_that_a_read_waits_for`.

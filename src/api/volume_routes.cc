@@ -216,17 +216,22 @@ void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const p
   zone.call_placement(
       std::move(request), call->make_short_ticket(),
       [call, &zone, volume](const Result<pb::PlacementReply>& reply) {
-        JsonView body = {{"volume", render_volume(zone.get_name(), volume)},
-                         {"is_last_detach_forced", is_last_detach_forced(volume)},
-                         {"kept_copies", render_kept_copies(volume)},
-                         {"absent_former_members",
-                          render_array(volume.absent_former_members(),
-                                       [](const std::string& name) { return JsonView(name); })},
-                         {"expected_stall_seconds", nullptr},
-                         {"standby_server", nullptr},
-                         {"violates_spread_group", nullptr},
-                         {"recovery", nullptr},
-                         {"recovery_error", nullptr}};
+        // An empty name stands for the servers that an unaccepted rebuild may lack.
+        std::vector<std::string> absent_names(volume.absent_former_members().begin(),
+                                              volume.absent_former_members().end());
+        const bool has_unknown_name = std::erase(absent_names, std::string()) > 0;
+        JsonView body = {
+            {"volume", render_volume(zone.get_name(), volume)},
+            {"is_last_detach_forced", is_last_detach_forced(volume)},
+            {"kept_copies", render_kept_copies(volume)},
+            {"absent_former_members",
+             render_array(absent_names, [](const std::string& name) { return JsonView(name); })},
+            {"may_have_unknown_former_member", has_unknown_name},
+            {"expected_stall_seconds", nullptr},
+            {"standby_server", nullptr},
+            {"violates_spread_group", nullptr},
+            {"recovery", nullptr},
+            {"recovery_error", nullptr}};
         if (!reply.ok()) {
           body["recovery_error"] = render_error(to_api_error(reply.status()));
         } else if (const auto& entries = reply->recovery_status().entries(); !entries.empty()) {

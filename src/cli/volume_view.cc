@@ -277,6 +277,13 @@ std::string format_explanation(const json& explanation) {
         "of:\n  bulkhead server remove {0} --force --zone {1}\n",
         server.get<std::string>(), format_field(volume, "zone"));
   }
+  if (explanation.value("may_have_unknown_former_member", false)) {
+    text += fmt::format(
+        "The zone's records were rebuilt, and a server that they do not name may hold the last\n"
+        "copy of a bad block. Reads of such a block wait for it, so start all servers. If none\n"
+        "has the block, they fail within 10 minutes of:\n  bulkhead rebuild accept --zone {}\n",
+        format_field(volume, "zone"));
+  }
   if (volume.value("client_wait_seconds", 0.0) > 0) {
     text += fmt::format("Its client has waited {}.\n",
                         format_seconds_field(volume, "client_wait_seconds"));

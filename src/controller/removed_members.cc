@@ -43,6 +43,7 @@ std::vector<NodeId> list_possible_holder_ids(const ZoneState& zone, const pb::Vo
       ids.push_back(id);
     }
   }
+  if (zone.is_rebuild_unaccepted) ids.push_back(kUnknownNodeId);
   return ids;
 }
 
@@ -63,7 +64,11 @@ void add_absent_former_members(const ZoneState& zone, VolumeId first_id, VolumeI
       const pb::VolumeRecord* pair = zone.volumes.find(count->first);
       if (pair == nullptr || !is_member(*pair, node_id)) continue;
       for (const NodeId id : list_possible_holder_ids(zone, *pair)) {
-        if (!zone.nodes.find(id)->is_up()) names.insert(zone.nodes.get_server_name(id));
+        if (id == kUnknownNodeId) {
+          names.emplace();
+        } else if (!zone.nodes.find(id)->is_up()) {
+          names.insert(zone.nodes.get_server_name(id));
+        }
       }
     }
   }

@@ -5,6 +5,7 @@ import time
 import nbd
 
 from harness import MIB, connect_nbd, poll_command, read_range, wait_until, write_range
+from harness.etcd_loss import lose_etcd, restore_etcd
 from harness.placement import disable_optional_copies
 from test_disk_faults import BAD_BLOCK, BAD_OFFSET, BLOCK_SIZE, DATA, corrupt_block
 
@@ -35,6 +36,30 @@ def test_explanation_names_the_former_member_that_a_read_waits_for(start_cluster
 
     cluster.start_processes(former)
     assert poll_command(handle, cookie, 30)
+    assert buffer.to_bytearray() == BAD_BLOCK
+
+
+def test_read_waits_for_a_former_member_that_a_rebuild_does_not_know(start_cluster):
+    cluster, volume, handle = start_cluster_with_spare_server(start_cluster)
+    former = volume["mirror"]
+    corrupt_block(cluster, volume["primary"])
+    cluster.kill_processes(former)
+    write_range(handle, DATA[:BLOCK_SIZE])
+    cluster.wait_for_health("db", excluded_server=former)
+    lose_etcd(cluster)
+    restore_etcd(cluster, None)
+    buffer = nbd.Buffer(BLOCK_SIZE)
+    cookie = handle.aio_pread(buffer, BAD_OFFSET)
+    assert not poll_command(handle, cookie, 1)
+    wait_until(lambda: "bulkhead rebuild accept --zone a\n"
+               in cluster.cli.try_run("volume", "explain", "a/db").stdout,
+               "the explanation names the accept", 60)
+    explanation = cluster.cli.run("volume", "explain", "a/db")
+    assert explanation["may_have_unknown_former_member"]
+    assert explanation["absent_former_members"] == []
+
+    cluster.start_processes(former)
+    assert poll_command(handle, cookie, 60)
     assert buffer.to_bytearray() == BAD_BLOCK
 
 

@@ -1,7 +1,6 @@
 #include "controller/kept_copies.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "controller/removed_members.h"
 #include "controller/snapshot_rules.h"
@@ -83,8 +82,10 @@ TEST_F(KeptCopiesTest, NodeThatIsAwaySinceARebuildMayHoldACopy) {
   const pb::Volume volume = get_volume("v");
   ASSERT_EQ(volume.health(), pb::Volume::HEALTHY);
   ASSERT_EQ(volume.config().mirror().node_id(), 3);
-  EXPECT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(2)));
+  EXPECT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(2), kUnknownNodeId));
   force_removal(NodeId(2));
+  EXPECT_THAT(list_holder_ids(), testing::ElementsAre(kUnknownNodeId));
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   EXPECT_THAT(list_holder_ids(), testing::IsEmpty());
 }
 
@@ -106,14 +107,23 @@ TEST_F(KeptCopiesTest, AbsentNodeMayHoldACopyIfItIsNotUpgradedOrHasReportedOne) 
   EXPECT_THAT(list_holder_ids(), testing::ElementsAre(NodeId(4)));
 }
 
-// A known issue: a read of a bad block waits only 10 minutes for a node that is not in this list.
-TEST_F(KeptCopiesTest, RebuildWithoutABackupIsExpectedToForgetARemovedMemberThatIsAway) {
-  crash_nodes({2});
+// A read of a bad block waits only 10 minutes unless this list has a node that has not answered.
+TEST_F(KeptCopiesTest, UnknownNodeMayHoldACopyUntilTheRebuildIsAccepted) {
+  get_node(NodeId(2)).process.pause();
+  world_.run_for(5s);
   get_node(NodeId(1)).propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
   world_.run_for(1s);
   lose_etcd({});
   ASSERT_EQ(get_volume("v").config().mirror().node_id(), 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_holder_ids(), testing::Contains(NodeId(2))), "contains");
+  EXPECT_THAT(list_holder_ids(), testing::ElementsAre(kUnknownNodeId));
+  ZoneState& zone = const_cast<ZoneState&>(get_leader().controller.get_term()->get_zone());
+  zone.nodes.get_node(NodeId(1)).bad_block_counts[id_] = 1;
+  pb::Volume volume;
+  add_kept_copies(zone, id_, volume);
+  EXPECT_THAT(volume.absent_former_members(), testing::ElementsAre(""));
+
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_THAT(list_holder_ids(), testing::IsEmpty());
 }
 
 TEST_F(KeptCopiesTest, MemberEpochSelectsOneOfTwoCopiesWithTheSameLastSequence) {
