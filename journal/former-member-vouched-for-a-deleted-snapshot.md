@@ -14,4 +14,4 @@ client follows the later epoch. A server refuses if it knows that it is no membe
 A former member no longer serves the readers that still know it. Clients of earlier releases ignore the message.
 
 **Tests.** `BlockClientTest.RefusalWithoutALeaseDoesNotVouchForTheOtherMembersSnapshot`, `BlockClientTest.FormerMemberThatStillServesASnapshotDoesNotVouchForIt`
-and `ServerSnapshotTest.FormerMemberDoesNotServeTheSnapshotThatItKeeps`.
+and `ServerSnapshotTest.FormerMemberDoesNotServeTheSnapshotThatItKeeps`. `ServerSnapshotTest.SealedMemberServesItOnlyWithALease` covers the refusal during a cutover.

@@ -13,8 +13,8 @@ has a bad block or that record. This also protects a block that both members hav
 **Cost.** A write over a bad block stores the replica's record twice more. A full target still gives up the snapshot if only the source's peer lacks the overwritten block. That now includes the time
 between the source's repair and the peer's, in which it used to wait. The README lists this.
 
-**What remains.** A source with a block that nobody can repair still makes a full target wait after its peer's removal, because `BeginCopy` has no field that says that the peer is lost.
-`FullTargetIsExpectedToRefuseASourceWithABadBlockAndNoPeer` is the expected failure.
+**What remained.** That loss, and a wait that the removal of the source's peer did not end if the source had a block that nobody could repair. [A later fix](full-target-gave-up-a-block.md)
+ended both, and has a full target wait for any uncommitted write until the peer returns or is removed.
 
-**Tests.** In `UncommittedOverwriteTest`: `FullTargetTakesTheCopyOnceTheSourceIsRepaired`, `FullTargetTakesTheCopyAfterThePeersRemoval`, `FullTargetKeepsABlockWhoseMarkTheWriteHasRemoved`, and the expected failure
-`FullTargetIsExpectedToGiveUpABlockThatNobodyIsKnownToLack`. No test covers the reason.
+**Tests.** In `UncommittedOverwriteTest`: `FullTargetTakesTheCopyOnceTheSourceIsRepairedAndHasNoPeer`, `FullTargetTakesTheCopyAfterThePeersRemoval` and `FullTargetKeepsABlockWhoseMarkTheWriteHasRemoved`.
+`SchedulerTest.FullTargetThatKeepsBlocksGivesTheReasonKeptCopy` covers the reason.

@@ -28,8 +28,12 @@ That costs the volume's size and its stored bytes and raises an alert. The first
 reported as leaked space in 4 of 500 seeds with scattered rot. It is now deleted once that server's member has no bad block, or once the old pair has rejoined and the copy has ended, which 2 of 700 seeds needed. None is made for a marker from an
 earlier pair, for which a former member is kept. `UnidentifiedBlockTest` covers it.
 
-**What remains.** The block is still overwritten below feature level 3, without that space, by such a marker, and on a standby. Refusing the copy instead
-would stop all writes of the volume for a block that may be outdated. And a lone member still does not return an intact block under a mark that was copied, for example
+**Fourth fix.** A target without that space logged an error and took the marker. So did one that only had to wait for its disk's pool, and a second attempt asked for the space again although the copy
+was set aside already. The target now refuses the piece and reports that it is full, so placement takes another target, or writes wait with the reason `no_space` or `kept_copy`. They wait for a block that may be outdated,
+until the failed member returns, or an operator adds a server or frees space. `CopyWaitsForTheSpaceToSetItAside` and `CopyThatIsSetAsideAlreadyNeedsNoMoreSpace` cover it.
+
+**What remains.** The block is still overwritten below feature level 3, by such a marker, and on a standby. No refusal was built for those. Below level 3 nothing can be set aside, so no amount of space would end the wait,
+and a standby that refused would be replaced and evicted like any cached copy. `Level2UnidentifiedBlockTest.IsExpectedToBeReplaced` is the expected failure. And a lone member still does not return an intact block under a mark that was copied, for example
 one from an earlier pair. No fix is safe there: the mark tells the absent source that nobody has read the block, so the source may take a former member's unacknowledged write instead,
 and the lone member cannot reach it to take that promise back. The read waits for the next re-mirror and then succeeds
 (`UndecidedBlockTest.CandidateWithTheIntactBlockReturnsItOnlyOnceThePairHasIt`).

@@ -31,8 +31,14 @@ taken once for a block that both members have lost and that was written since. E
 **Cost.** Earlier releases refuse a converted disk. A checksum of 4 KiB took 129 to 140 ns instead of 130 to 134 ns (three runs on an AMD EPYC, in cache). Reading a block of an earlier format computes both.
 Either may match, so random damage passes with a probability of 2^-31 instead of 2^-32, and CRC32C's guarantee for bursts is gone. One or two flipped bits always change the new checksum.
 
-**What remains.** A block that an earlier release stored, or whose checksum page is damaged too, still depends on versions. For the second, no durable fact about the block is left, so
-any answer could be outdated. The first could be covered by recording each replica's last sequence number at the conversion, which was not built: it would not
-help a former member that left before the conversion. Such a former member is kept for an export while the audit or the mark lasts, and is [set aside](marker-over-an-intact-block.md) if it becomes a target.
+**What remains.** A block that an earlier release stored, or whose checksum page is damaged too, still depends on versions. What follows is an argument, and nothing was built.
+
+No safe fix exists for a damaged checksum page. Take two runs after the former member has left with the content A. In one the guest writes the block's neighbor, and in the other it writes B to the block and then the same neighbor, with
+a write elsewhere in the first run to keep the sequence numbers equal. Let both blocks have held data before, and let the members merge their logs and restart. Once the block and its checksum are destroyed, the members' chunk versions, written masks and readable
+data are the same in both runs, and so is the former member. A rule that returns A in the first run returns it in the second, where it is a wrong answer. Only a further durable record for each block could separate them, and the table says why no disk has room for one.
+
+The same two runs apply to an earlier release's CRC32C if A and B have the same one, which is systematic (`FormatTest.BlocksThatEndInTheirCrc32cHaveDifferentChecksums`). No test of A alone excludes that, because its records may have any length.
+A partial fix is possible there: a member could record its last sequence number at the conversion, since a block with an old checksum was stored before it. That helps only a former member that left after the conversion, and
+reverts, clones and reused copies all bring old checksums to later sequence numbers. A mistake in any of them would turn a read error into wrong data, so it was not built. Such a former member is kept for an export while the audit or the mark lasts, and is [set aside](marker-over-an-intact-block.md) if it becomes a target.
 
 **Tests.** `NeighborOfBadBlockTest`, whose last tests show that an outdated block is refused, and what remains as an expected failure. `FormatTest` has the checksum's properties.

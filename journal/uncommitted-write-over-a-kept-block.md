@@ -24,7 +24,6 @@ checksum or by the chunk's version. The snapshot goes with the `KeptBlocks`: whe
 **Cost.** The chunks that the copy changes after the snapshot take space twice until the cutover. If that space is lacking and the source [has a bad block or is overwriting one](full-target-waited-after-a-repair.md), writes
 wait until an operator adds a server or discards the copy. A copy that stops keeps its reservation until both members have answered. It needs feature level 3.
 
-**What remains.** A full target whose source knows of no bad block gives up the snapshot, for the reason in the table's last row. A replica with 255 snapshots cannot take it.
-`FullTargetIsExpectedToGiveUpABlockThatNobodyIsKnownToLack` shows the first as an expected failure.
+**What remained.** A full target whose source knew of no bad block gave up the snapshot, for the reason in the table's last row. It [now waits](full-target-gave-up-a-block.md).
 
 **Tests.** `UncommittedOverwriteTest`.

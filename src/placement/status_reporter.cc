@@ -55,9 +55,11 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
       return {"no_target",
               "No other server outside the source's rack is in service. Start or add one."};
     case WaitReason::kKeptCopy:
-      return {"kept_copy",
-              "The only possible target keeps a copy of the volume, and cannot take another beside "
-              "it. Add a server, or discard that copy."};
+      return {
+          "kept_copy",
+          "The only possible target keeps a copy of the volume, and cannot take another beside "
+          "it. Start the failed member, add a server, free space on the target, or discard that "
+          "copy. The forced removal of a member that is lost for good may also end the wait."};
     case WaitReason::kSpreadGroup:
       return {"spread_group",
               "Every server with space has another volume of its spread group. Start or add a "

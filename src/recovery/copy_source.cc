@@ -257,6 +257,7 @@ void CopySource::begin_copy(Replica& replica) {
     remirror.set_has_bad_blocks(replica.get_bad_block_count() > 0 ||
                                 (replica.get_record().may_hold_missing_blocks() &&
                                  begin.last_sequence() > begin.committed_sequence()));
+    remirror.set_is_peer_lost(context_.replicas.is_peer_lost(replica));
     const std::vector<std::uint64_t> cut_ids =
         context_.replicas.get_snapshots().list_cut_ids(pair_id_, /*includes_damaged=*/false);
     remirror.mutable_cut_ids()->Add(cut_ids.begin(), cut_ids.end());

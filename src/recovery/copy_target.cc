@@ -96,6 +96,9 @@ void CopyTarget::apply_message(CopyInbox::Entry& entry) {
     Candidate& candidate = candidates_.at(PairId(message.volume_id()));
     if (candidate.is_out_of_space) failure = pb::COPY_NO_SPACE;
     abandon_candidate(candidate);
+    // As a former member, it learns when the members no longer need it, and can be discarded.
+    if (failure == pb::COPY_NO_SPACE && replica->get_record().has_kept_blocks())
+      replicas_.evict_candidate(replica->get_id());
   }
   send_failure(sender, message, failure);
 }
@@ -126,7 +129,8 @@ void CopyTarget::begin_copy(NodeId sender, const pb::PeerMessage& message) {
       .source = sender,
       .copy_id = message.exchange_id(),
       .is_source_of_level1 = !message.begin_copy().has_last_sequence(),
-      .has_source_bad_blocks = message.begin_copy().remirror().has_bad_blocks(),
+      .needs_preserved_head =
+          replicas_.needs_preserved_head(**replica, sender, message.begin_copy()),
       .source_committed_sequence = Sequence(message.begin_copy().committed_sequence()),
       .idle_since = runtime_.get_time()};
   start_chunk_list(**replica, 0);
@@ -164,6 +168,8 @@ void CopyTarget::continue_chunk_list(PairId id, bool is_first_list) {
   list.set_accepts_empty_runs(true);
   list.set_accepts_block_queries(store_.get_stored_bytes(id) > 0 ||
                                  replicas_.get_set_aside_copies().find_copy(id) != nullptr);
+  list.set_defers_uncommitted_writes(candidate.needs_preserved_head &&
+                                     store_.find_snapshot({id, kPreservedHeadId}) == nullptr);
   if (candidate.is_source_of_level1) {
     list.mutable_versions()->Resize(list.indexes_size(), kUnknownVersion);
   }
@@ -196,8 +202,11 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
       })) {
     return false;
   }
-  if (!payload.empty() || data.clears_chunk()) preserve_head(replica, data);
-  set_aside_intact_blocks(replica, entry);
+  if (((!payload.empty() || data.clears_chunk()) && !preserve_head(replica, data)) ||
+      !set_aside_intact_blocks(replica, entry)) {
+    candidates_.at(replica.get_id()).is_out_of_space = !replicas_.is_awaiting_space();
+    return false;
+  }
   if (!make_room_for_install(replica.get_id(), range)) return false;
   const std::uint64_t index = range.offset / kChunkSize;
   if (replica.get_record().has_kept_blocks() && !payload.empty())
@@ -242,24 +251,24 @@ bool CopyTarget::install_data(Replica& replica, CopyInbox::Entry& entry) {
 
 // The source's peer may lack an uncommitted write, and have lost the block that it replaces. That
 // block is needed if the source is lost before the cutover.
-void CopyTarget::preserve_head(const Replica& replica, const pb::CopyData& data) {
+bool CopyTarget::preserve_head(Replica& replica, const pb::CopyData& data) {
   const PairId id = replica.get_id();
   if (!replica.get_record().has_kept_blocks() ||
       data.max_sequence() <= candidates_.at(id).source_committed_sequence ||
       store_.find_snapshot({id, kPreservedHeadId}) != nullptr) {
-    return;
+    return true;
   }
-  const Status status =
-      store_.add_snapshot(id, {.id = kPreservedHeadId, .size = replica.get_stored().size});
+  const Status status = replicas_.preserve_head(replica);
   if (!status.ok()) {
     spdlog::warn("volume {}: cannot preserve the kept blocks: {}", format_volume_id(id),
                  get_message(status));
   }
+  return status.ok() || !candidates_.at(id).needs_preserved_head;
 }
 
 // If neither a version nor a checksum tells whether a block is the one that the source has lost,
 // only an operator can. So it is kept for an export before an error marker replaces it.
-void CopyTarget::set_aside_intact_blocks(const Replica& replica, const CopyInbox::Entry& entry) {
+bool CopyTarget::set_aside_intact_blocks(const Replica& replica, const CopyInbox::Entry& entry) {
   const pb::CopyData& data = entry.message.copy_data();
   const PairId id = replica.get_id();
   Candidate& candidate = candidates_.at(id);
@@ -277,15 +286,18 @@ void CopyTarget::set_aside_intact_blocks(const Replica& replica, const CopyInbox
     if ((!is_in_head && !has_preserved_block(entry, offset)) || has_other_holder ||
         is_own_block_kept(replica, data, i) || is_preserved_block_kept(replica, entry, i) ||
         replica.get_record().is_standby() || !replicas_.reuses_kept_copies() ||
-        std::exchange(candidate.has_tried_setting_aside, true)) {
+        candidate.is_set_aside) {
       continue;
     }
     const SnapshotId snapshot_id = is_in_head ? SnapshotId() : kPreservedHeadId;
     if (const Status status = replicas_.set_replica_aside(replica, snapshot_id); !status.ok()) {
-      spdlog::error("volume {}: an error marker replaces the block at offset {}: {}",
-                    format_volume_id(id), offset, get_message(status));
+      spdlog::warn("volume {}: refusing an error marker for the block at offset {}: {}",
+                   format_volume_id(id), offset, get_message(status));
+      return false;
     }
+    candidate.is_set_aside = true;
   }
+  return true;
 }
 
 bool CopyTarget::is_own_block_kept(const Replica& replica, const pb::CopyData& data,
@@ -357,8 +369,7 @@ bool CopyTarget::make_room_for_install(PairId id, ByteRange range) {
   while (!replicas_.make_room_for_write(replica, range)) {
     if (replicas_.is_awaiting_space()) return false;
     const bool has_preserved_head = store_.find_snapshot({id, kPreservedHeadId}) != nullptr;
-    // Writers wait for that space only if the source has a bad block, or is overwriting one.
-    if (has_preserved_head && !candidates_.at(id).has_source_bad_blocks) {
+    if (has_preserved_head && !candidates_.at(id).needs_preserved_head) {
       store_.delete_snapshot({id, kPreservedHeadId});
       continue;
     }

@@ -59,7 +59,10 @@ class DirtyBlocks {
     return found->first;
   }
 
-  // Requires that the chunk is dirty.
+  // Both require that the chunk is dirty.
+  [[nodiscard]] Sequence get_version(std::uint64_t index) const {
+    return chunks_.at(index).version;
+  }
   Chunk take_chunk(std::uint64_t index) {
     const Chunk chunk = chunks_.extract(index).mapped();
     byte_count_ -= chunk.get_cost();

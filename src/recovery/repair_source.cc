@@ -12,6 +12,19 @@ const pb::FetchBlock& get_block_request(const pb::PeerMessage& message) {
   return message.has_fetch_block() ? message.fetch_block() : message.fetch_former_block();
 }
 
+// A complete copy counts its source's uncommitted writes as committed, although the source's peer
+// lacks them if the cutover has failed.
+bool may_hold_later_write(const Store& store, const Replica& former,
+                          const pb::FetchBlock& request) {
+  if (!former.get_record().is_unused_copy() || !request.has_last_sequence() ||
+      former.get_stored().last_sequence <= request.last_sequence()) {
+    return false;
+  }
+  // A chunk without data has no version, although it may have been trimmed.
+  const Sequence version = store.get_block_version(former.get_id(), request.offset());
+  return version == 0 || version > request.last_sequence();
+}
+
 // How the replica's block relates to the one that `message` asks for. `snapshot_id` is 0 for the
 // head, or kPreservedHeadId.
 BlockMatch match_request(const Store& store, ReplicaTable& replicas, NodeId sender,
@@ -39,10 +52,13 @@ BlockMatch match_request(const Store& store, ReplicaTable& replicas, NodeId send
                                   : replica->get_history();
   const BlockOrigin origin{Epoch(request.epoch()), Sequence(request.committed_sequence()),
                            request.has_uncommitted_write()};
-  return replica->is_former_member() && (replica->get_record().is_partial() || snapshot_id != 0)
-             ? match_kept_block(store, *replica, sender, history, request.offset(), origin,
-                                snapshot_id)
-             : match_block(*replica, history, request.offset(), origin);
+  if (replica->is_former_member() && (replica->get_record().is_partial() || snapshot_id != 0)) {
+    return match_kept_block(store, *replica, sender, history, request.offset(), origin,
+                            snapshot_id);
+  }
+  const BlockMatch match = match_block(*replica, history, request.offset(), origin);
+  return may_hold_later_write(store, *replica, request) ? std::min(match, BlockMatch::kAcknowledged)
+                                                        : match;
 }
 
 // A former member whose versions prove nothing may still hold the content with the lost checksum.

@@ -104,6 +104,7 @@ class ReplicaTable {
   // Both take the controller's word; see Registered.
   void set_previous_incarnation(std::uint64_t incarnation) { previous_incarnation_ = incarnation; }
   void record_absent_peers(const google::protobuf::RepeatedPtrField<pb::AbsentNode>& peers);
+  [[nodiscard]] bool is_peer_lost(const Replica& member) const;
   // See PairHistory::prove_cutovers().
   void prove_cutovers(Replica& replica, const PairHistory::WriterReport& report);
 
@@ -116,6 +117,11 @@ class ReplicaTable {
   void discard_kept_copy(PairId id);
   // On an operator's order. Deletes the pair's newest copy that is set aside, which must exist.
   void discard_set_aside_copy(PairId id);
+  // Takes the snapshot kPreservedHeadId of a candidate with KeptBlocks.
+  Status preserve_head(Replica& replica);
+  // Whether the copy `begin` must wait for space, and may not go on without that snapshot.
+  [[nodiscard]] bool needs_preserved_head(const Replica& replica, NodeId source_id,
+                                          const pb::BeginCopy& begin) const;
   // Clones its data, see SetAsideCopies. Fails with kResourceExhausted.
   Status set_replica_aside(const Replica& replica, SnapshotId snapshot_id = SnapshotId());
   // Deletes what a candidate has set aside, once this node's member has every block again. After a

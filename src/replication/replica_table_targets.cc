@@ -83,8 +83,8 @@ Status ReplicaTable::reuse_former_member(Replica& replica, NodeId source_id,
     return absl::ResourceExhaustedError("no space for a copy beside the kept snapshots");
   const bool may_hold_missing_blocks =
       facts.may_hold_missing_blocks || begin.remirror().has_bad_blocks();
-  if (begin.remirror().has_bad_blocks() &&
-      store_.find_snapshot({id, kPreservedHeadId}) != nullptr && !make_room(kChunkSize, id)) {
+  if (store_.find_snapshot({id, kPreservedHeadId}) != nullptr &&
+      needs_preserved_head(replica, source_id, begin) && !make_room(kChunkSize, id)) {
     return absl::ResourceExhaustedError("no space for a copy beside the kept blocks");
   }
   spdlog::warn("volume {}: a re-mirror begins on this former member, which keeps its blocks",
@@ -97,6 +97,32 @@ Status ReplicaTable::reuse_former_member(Replica& replica, NodeId source_id,
     save_record(candidate);
   }
   return {};
+}
+
+Status ReplicaTable::preserve_head(Replica& replica) {
+  // The release by one member no longer suffices: it may not have read its own blocks yet.
+  if (!replica.get_record().may_hold_missing_blocks()) {
+    replica.record_.set_may_hold_missing_blocks(true);
+    save_record(replica);
+  }
+  return store_.add_snapshot(replica.get_id(),
+                             {.id = kPreservedHeadId, .size = replica.get_stored().size});
+}
+
+// No member knows all of its bad blocks, so every block that an uncommitted write replaces counts
+// as one that a member without that write has lost.
+bool ReplicaTable::needs_preserved_head(const Replica& replica, NodeId source_id,
+                                        const pb::BeginCopy& begin) const {
+  const PairId id = replica.get_id();
+  if (!replica.get_record().has_kept_blocks()) return false;
+  // The source itself may be that member.
+  if (replica.get_record().kept_blocks().source_node_id() != source_id &&
+      store_.find_snapshot({id, kPreservedHeadId}) != nullptr &&
+      store_.count_unshared_rows(id, kPreservedHeadId) > 0) {
+    return true;
+  }
+  return !begin.remirror().is_peer_lost() &&
+         (begin.remirror().has_bad_blocks() || begin.last_sequence() > begin.committed_sequence());
 }
 
 // KeptBlocks end once the copy is a member, or both members have released it.
@@ -137,6 +163,8 @@ std::optional<pb::KeptBlocks> ReplicaTable::describe_kept_blocks(const Replica& 
 }
 
 Status ReplicaTable::set_replica_aside(const Replica& replica, SnapshotId snapshot_id) {
+  // A crash or an interrupted copy has kept both the clone and the replica.
+  if (set_aside_copies_.has_copy(replica)) return {};
   const std::uint64_t byte_count = set_aside_copies_.compute_needed_bytes(replica);
   if (compute_unreserved_bytes() < byte_count || !make_room(byte_count, replica.get_id()) ||
       !set_aside_copies_.add_copy(replica, snapshot_id).ok()) {

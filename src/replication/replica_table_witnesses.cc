@@ -111,6 +111,11 @@ void ReplicaTable::record_absent_peers(
   }
 }
 
+bool ReplicaTable::is_peer_lost(const Replica& member) const {
+  const auto found = absent_peers_.find(NodeId(member.get_peer().node_id()));
+  return found != absent_peers_.end() && found->second.is_lost();
+}
+
 // Each of these witnesses follows every acknowledged write in the log, so a disk that has it has
 // them too. The controller shows that no write can have been acknowledged since.
 void ReplicaTable::update_stored_witnesses(PairId id) {

@@ -35,6 +35,16 @@ std::uint64_t SetAsideCopies::compute_needed_bytes(const Replica& replica) const
          store_.get_stored_bytes(replica.get_id());
 }
 
+bool SetAsideCopies::has_copy(const Replica& replica) const {
+  const auto key =
+      std::tuple(replica.get_history().get_list().history_id(),
+                 replica.get_record().cutover_epoch(), replica.get_stored().last_sequence);
+  const auto [first, last] = copies_.equal_range(replica.get_id());
+  return std::any_of(first, last, [&](const auto& entry) {
+    return get_age_key(entry.second.record, entry.second.last_sequence) == key;
+  });
+}
+
 Status SetAsideCopies::add_copy(const Replica& replica, SnapshotId snapshot_id) {
   const PairId id = replica.get_id();
   const StoredReplica& stored = replica.get_stored();
@@ -46,14 +56,6 @@ Status SetAsideCopies::add_copy(const Replica& replica, SnapshotId snapshot_id) 
   record.mutable_kept_blocks()->set_last_sequence(stored.last_sequence);
   record.set_is_stale(true);
   record.set_is_set_aside(true);
-  // A crash has kept both the clone and the replica.
-  const auto [first, last] = copies_.equal_range(id);
-  if (std::any_of(first, last, [&](const auto& entry) {
-        return get_age_key(entry.second.record, entry.second.last_sequence) ==
-               get_age_key(record, stored.last_sequence);
-      })) {
-    return {};
-  }
   PairId store_id;
   while (store_id == 0 || store_.find_replica(store_id) != nullptr)
     store_id = PairId(runtime_.get_random());

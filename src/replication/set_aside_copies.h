@@ -34,6 +34,8 @@ class SetAsideCopies {
   bool load_replica(PairId store_id, const pb::ReplicaRecord& record);
   // The free bytes that add_copy() and a new replica in the place of `replica` need.
   [[nodiscard]] std::uint64_t compute_needed_bytes(const Replica& replica) const;
+  // Whether `replica` has been set aside at its present position.
+  [[nodiscard]] bool has_copy(const Replica& replica) const;
   // `snapshot_id` is 0 for the head, or kPreservedHeadId.
   Status add_copy(const Replica& replica, SnapshotId snapshot_id);
   // Returns whether it has changed a copy's `latest_config`.

@@ -100,6 +100,29 @@ TEST_F(SchedulerTest, RoomIsNotMadeWithAVolumeWhoseSnapshotsFitNowhere) {
   EXPECT_EQ(grants.copies(0).volume_id(), kWrittenId);
 }
 
+TEST_F(SchedulerTest, FullTargetThatKeepsBlocksGivesTheReasonKeptCopy) {
+  pb::KeptCopyReport& kept_copy = *reports_[2].mutable_inventory()->add_kept_copies();
+  kept_copy.set_volume_id(kVolumeId);
+  kept_copy.set_size_bytes(kGiB);
+  kept_copy.set_content(pb::KeptCopyReport::BLOCKS);
+  stop_node(1);
+  degrade_volume(/*has_waiting_writer=*/true);
+  run_for(seconds(5));
+  const pb::Grants grants = scheduler_.issue_grants(0, 1, now_);
+  ASSERT_EQ(grants.copies_size(), 1);
+  reports_[0].set_applied_grants_number(grants.number());
+  pb::CopyReport& copy = *reports_[0].add_copies();
+  copy.set_volume_id(kVolumeId);
+  copy.set_target_node_id(3);
+  copy.set_state(pb::CopyReport::TARGET_FULL);
+  run_for(milliseconds(200));
+  pb::GetRecoveryStatus request;
+  request.set_entry_limit(1);
+  const pb::RecoveryStatus status = StatusReporter(scheduler_).get_status(request, now_);
+  ASSERT_EQ(status.entries_size(), 1);
+  EXPECT_EQ(status.entries(0).reason(), "kept_copy");
+}
+
 TEST_F(SchedulerTest, StandbysDoNotUseWhatAnotherShardsMembersHaveReserved) {
   descriptions_[2].add_pool_node_ids(3);
   descriptions_[2].add_pool_node_ids(4);

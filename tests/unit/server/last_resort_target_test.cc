@@ -17,7 +17,10 @@ class LastResortTargetTest : public testing::Test, public ScriptedZone {
   static constexpr ByteRange kFirstBlock{0, kBlockSize};
   static constexpr ByteRange kSecondBlock{kBlockSize, kBlockSize};
 
-  LastResortTargetTest() : ScriptedZone({.feature_level = FeatureLevel::kLevel3}) {}
+  static constexpr PairId kFillerId{8};
+
+  explicit LastResortTargetTest(FeatureLevel feature_level = FeatureLevel::kLevel3)
+      : ScriptedZone({.feature_level = feature_level}) {}
 
   void SetUp() override {
     ASSERT_TRUE(write_value(writer_, kFirstBlock, 'a'));
@@ -43,6 +46,20 @@ class LastResortTargetTest : public testing::Test, public ScriptedZone {
     grant_copy(source, target, pb::CopyGrant::REMIRROR, 64 * kKiB);
     ASSERT_TRUE(world.run_until([&] { return find_replica(target)->is_copy_target(); }, 10s));
     world.run_for(2s);
+  }
+  // Node 0 is the source. Like placement and the controller, this ends the grant and the seal.
+  bool is_refused_for_space(std::size_t target, std::size_t peer = 2) {
+    world.run_for(2s);
+    grant_copy(0, target, pb::CopyGrant::REMIRROR, kGiB);
+    const auto is_full = [&] {
+      const auto& copies = servers[0].report.copies();
+      return !copies.empty() && copies[0].state() == pb::CopyReport::TARGET_FULL;
+    };
+    if (!world.run_until(is_full, 5s)) return false;
+    servers[0].grants.clear_copies();
+    world.run_for(1s);
+    if (has_proposal(pb::Proposal::UNSEAL)) commit_epoch(0, peer, {0});
+    return true;
   }
   // Node 1 has the only intact 'a'. Nodes 0 and 2 are the members, and node 2 is down.
   void leave_last_block_on_former_member() {
@@ -218,6 +235,12 @@ class UncommittedOverwriteTest : public LastResortTargetTest {
   void strand_write_to_second_block() {
     strand_on_primary([&] { start_write(writer_, kSecondBlock, 'd'); }, kSecondBlock);
   }
+  // The chunk of that write is sent last.
+  void begin_copy_of_uncommitted_write() {
+    begin_slow_copy(0, 1);
+    ASSERT_TRUE(world.run_until([&] { return has_preserved_head(); }, 60s));
+    world.run_for(100ms);
+  }
   void fail_over_to_survivor() {
     get_client_process(0).crash();
     kill_server(0);
@@ -236,23 +259,32 @@ class UncommittedOverwriteTest : public LastResortTargetTest {
     remirror(2, 3);
     return read_value(open_client(), kFirstBlock);
   }
-  // Leaves no space on node 1 for a chunk beside its replica.
-  void fill_target() {
+  // Leaves space on node 1 for `chunk_count` chunks beside its replica.
+  void fill_target(std::uint64_t chunk_count = 0) {
     world.run_for(1s);
     Store& store = *servers[1].shard->get_store();
-    ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes(), "").ok());
+    ASSERT_TRUE(
+        store.create_replica(kFillerId, store.get_free_bytes() - chunk_count * kChunkSize, "")
+            .ok());
+  }
+  // Only the source's peer has lost 'a', and it does not know.
+  void overwrite_block_that_the_peer_has_lost() {
+    kill_server(1);
+    remirror(0, 2);
+    write_other_chunks();
+    world.run_for(10s);
+    corrupt_blocks(2, 'a');
+    strand_overwrite();
   }
   bool has_preserved_head() {
     return servers[1].shard->get_store()->find_snapshot({kVolumeId, kPreservedHeadId}) != nullptr;
   }
-
-  static constexpr PairId kFillerId{8};
 };
 
 TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesAWriteOfALostSource) {
   lose_block_before_cutover();
   strand_overwrite();
-  begin_slow_copy(0, 1);
+  begin_copy_of_uncommitted_write();
   kill_server(1);
   start_server(1);
   EXPECT_EQ(read_after_loss_of_source(), 'a');
@@ -263,14 +295,14 @@ TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesAWriteOfALostSource) {
 TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesATrimOfALostSource) {
   lose_block_before_cutover();
   strand_on_primary([&] { writer_.write_zeros({0, kChunkSize}, [](const Status&) {}); });
-  begin_slow_copy(0, 1);
+  begin_copy_of_uncommitted_write();
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
 TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesTheRemirrorOfTheSurvivorOntoTheSameTarget) {
   lose_block_before_cutover();
   strand_on_primary([&] { writer_.write_zeros({0, kChunkSize}, [](const Status&) {}); });
-  begin_slow_copy(0, 1);
+  begin_copy_of_uncommitted_write();
   ASSERT_TRUE(has_preserved_head());
   fail_over_to_survivor();
   remirror(2, 1);
@@ -287,7 +319,7 @@ TEST_F(UncommittedOverwriteTest, UnidentifiedPreservedBlockIsSetAside) {
                                                {Buffer::allocate_zeroed(kBlockSize), {0}});
   world.run_for(10s);
   strand_on_primary([&] { writer_.write_zeros({0, kChunkSize}, [](const Status&) {}); });
-  begin_slow_copy(0, 1);
+  begin_copy_of_uncommitted_write();
   fail_over_to_survivor();
   remirror(2, 1);
   EXPECT_EQ(read_set_aside_block(1), 'a');
@@ -307,14 +339,14 @@ TEST_F(UncommittedOverwriteTest, KeptBlockIsFoundByItsChecksum) {
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'b'));
   lose_block_after_cutover();
   strand_overwrite();
-  begin_slow_copy(0, 1);
+  begin_copy_of_uncommitted_write();
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
 TEST_F(UncommittedOverwriteTest, CutoverFreesThePreservedBlocks) {
   lose_block_before_cutover();
   strand_overwrite();
-  begin_slow_copy(0, 1);
+  begin_copy_of_uncommitted_write();
   ASSERT_TRUE(has_preserved_head());
   remirror(0, 1);
   EXPECT_FALSE(has_preserved_head());
@@ -351,35 +383,77 @@ TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyAfterThePeersRemoval) {
   EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
 }
 
-// A known issue. The preserved blocks can no longer help the source's peer.
-TEST_F(UncommittedOverwriteTest, FullTargetIsExpectedToRefuseASourceWithABadBlockAndNoPeer) {
+TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOfASourceWithABadBlockAndNoPeer) {
   lose_block_before_cutover();
   corrupt_blocks(1, 'a');
   strand_write_to_second_block();
   fill_target();
+  ASSERT_TRUE(is_refused_for_space(1));
   remove_peer(0);
-  world.run_for(2s);
-  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
-  world.run_for(5s);
-  ASSERT_EQ(servers[0].report.copies_size(), 1);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_NE(servers[0].report.copies(0).state(), pb::CopyReport::TARGET_FULL), "TARGET_FULL");
+  remirror(0, 1);
+  EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
 }
 
-TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOfAPairWithoutKnownBadBlocks) {
+TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOfASourceWithoutUncommittedWrites) {
   kill_server(1);
   remirror(0, 2);
-  strand_overwrite();
+  write_other_chunks();
+  kill_server(2);
+  start_server(1);
   fill_target();
   remirror(0, 1);
   EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
 }
 
-TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOnceTheSourceIsRepaired) {
+// The two changed chunks after the first would not fit beside the preserved head.
+TEST_F(UncommittedOverwriteTest, TargetNeedsSpaceOnlyForTheChunksOfUncommittedWrites) {
+  ASSERT_TRUE(write_value(writer_, {kChunkSize, 2 * kChunkSize}, 'b'));
+  overwrite_block_that_the_peer_has_lost();
+  fill_target(1);
+  world.run_for(2s);
+  proposals.clear();
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, DeferredTrimReachesTheTarget) {
+  ASSERT_TRUE(write_value(writer_, {kChunkSize, 3 * kChunkSize}, 'b'));
+  kill_server(1);
+  remirror(0, 2);
+  writer_.write_zeros({2 * kChunkSize, kChunkSize}, [](const Status&) {});
+  world.run_for(1s);
+  strand_on_primary([&] { writer_.write_zeros({0, kChunkSize}, [](const Status&) {}); });
+  remirror(0, 1);
+  commit_epoch(1, 0, {0, 1});
+  for (const std::uint64_t index : {0, 1, 2, 3}) {
+    EXPECT_EQ(read_value(writer_, {index * kChunkSize, kChunkSize}), index % 2 == 0 ? '\0' : 'b')
+        << index;
+  }
+}
+
+TEST_F(UncommittedOverwriteTest, InterruptedCopyStillSendsItsDeferredChunk) {
+  kill_server(1);
+  remirror(0, 2);
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'n'));
+  write_other_chunks();
+  strand_on_primary([&] { start_write(writer_, kFirstBlock, 'd'); });
+  begin_slow_copy(0, 1);
+  world.run_for(3s);
+  ASSERT_FALSE(has_preserved_head());
+  world.get_fabric().reset_connections(get_host(1));
+  remirror(0, 1);
+  commit_epoch(1, 0, {0, 1});
+  EXPECT_EQ(read_value(writer_, kFirstBlock), 'd');
+  EXPECT_EQ(read_value(writer_, kSecondBlock), 'n');
+}
+
+TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOnceTheSourceIsRepairedAndHasNoPeer) {
   lose_block_before_cutover();
   strand_write_to_second_block();
   ASSERT_EQ(read_value(writer_, kFirstBlock), 'a');
   fill_target();
+  remove_peer(0);
   remirror(0, 1);
   EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
   EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
@@ -398,25 +472,64 @@ TEST_F(UncommittedOverwriteTest, FullTargetKeepsABlockWhoseMarkTheWriteHasRemove
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
-// A known issue. Only the source's peer has lost the block, so the source has had no mark.
-TEST_F(UncommittedOverwriteTest, FullTargetIsExpectedToGiveUpABlockThatNobodyIsKnownToLack) {
-  kill_server(1);
-  remirror(0, 2);
-  write_other_chunks();
-  world.run_for(10s);
-  corrupt_blocks(2, 'a');
-  strand_overwrite();
+TEST_F(UncommittedOverwriteTest, FullTargetKeepsABlockThatNobodyIsKnownToLack) {
+  overwrite_block_that_the_peer_has_lost();
   fill_target();
-  begin_slow_copy(0, 1);
-  const std::optional<char> value = read_after_loss_of_source();
-  ASSERT_EQ(value.value_or('a'), 'a');
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
+  EXPECT_TRUE(is_refused_for_space(1));
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyAfterItIsDiscarded) {
+  overwrite_block_that_the_peer_has_lost();
+  fill_target();
+  ASSERT_TRUE(is_refused_for_space(1));
+  get_table(1).discard_kept_copy(kVolumeId);
+  remirror(0, 1);
+  EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
+}
+
+TEST_F(UncommittedOverwriteTest, FullTargetThatHasRefusedTheSourceTakesTheCopyOfTheSurvivor) {
+  overwrite_block_that_the_peer_has_lost();
+  fill_target();
+  ASSERT_TRUE(is_refused_for_space(1));
+  fail_over_to_survivor();
+  remirror(2, 1);
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, PreservedBlockOutlivesTheReleaseByASurvivorThatHasNotReadIt) {
+  overwrite_block_that_the_peer_has_lost();
+  begin_copy_of_uncommitted_write();
+  scrub_options.interval = 24h;
+  fail_over_to_survivor();
+  world.run_for(30s);
+  ASSERT_EQ(find_replica(2)->get_bad_block_count(), 0);
+  proposals.clear();
+  remirror(2, 1);
+  EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, TargetWithoutASnapshotSlotKeepsTheBlock) {
+  overwrite_block_that_the_peer_has_lost();
+  world.run_for(1s);
+  Store& store = *servers[1].shard->get_store();
+  for (std::uint64_t id = 1; id <= kMaxSnapshotCount; ++id) {
+    pb::HeldSnapshot held;
+    held.set_snapshot_id(id);
+    const StoredSnapshot snapshot{
+        .id = SnapshotId(id), .size = kVolumeSize, .metadata = held.SerializeAsString()};
+    ASSERT_TRUE(store.add_snapshot(kVolumeId, snapshot).ok());
+  }
+  EXPECT_TRUE(is_refused_for_space(1));
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
 // Node 2 is a cached copy with 'a'. The source has lost that block, written its neighbor and
 // restarted, so no version shows that the copy's block is current.
 class UnidentifiedBlockTest : public LastResortTargetTest {
  protected:
+  using LastResortTargetTest::LastResortTargetTest;
+
   void SetUp() override {
     LastResortTargetTest::SetUp();
     grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
@@ -482,11 +595,36 @@ TEST_F(UnidentifiedBlockTest, IsNotSetAsideIfTheChecksumShowsThatItIsOutdated) {
   EXPECT_EQ(read_set_aside_block(2), std::nullopt);
 }
 
-// A known issue.
-TEST_F(UnidentifiedBlockTest, IsExpectedToBeReplacedWithoutSpaceToSetItAside) {
+TEST_F(UnidentifiedBlockTest, CopyWaitsForTheSpaceToSetItAside) {
   lose_block_and_checksum();
   Store& store = *servers[2].shard->get_store();
-  ASSERT_TRUE(store.create_replica(PairId(8), store.get_free_bytes() - kVolumeSize, "").ok());
+  ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes() - kVolumeSize, "").ok());
+  EXPECT_TRUE(is_refused_for_space(2, /*peer=*/1));
+  EXPECT_FALSE(has_proposal(pb::Proposal::CUTOVER));
+  store.delete_replica(kFillerId);
+  remirror(0, 2);
+  EXPECT_EQ(read_set_aside_block(2), 'a');
+}
+
+TEST_F(UnidentifiedBlockTest, CopyThatIsSetAsideAlreadyNeedsNoMoreSpace) {
+  lose_block_and_checksum();
+  begin_slow_copy(0, 2);
+  ASSERT_EQ(read_set_aside_block(2), 'a');
+  Store& store = *servers[2].shard->get_store();
+  ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes() - kChunkSize, "").ok());
+  EXPECT_TRUE(get_table(2).set_replica_aside(*find_replica(2)).ok());
+  remirror(0, 2);
+  EXPECT_EQ(read_set_aside_block(2), 'a');
+}
+
+class Level2UnidentifiedBlockTest : public UnidentifiedBlockTest {
+ protected:
+  Level2UnidentifiedBlockTest() : UnidentifiedBlockTest(FeatureLevel::kLevel2) {}
+};
+
+// A known issue.
+TEST_F(Level2UnidentifiedBlockTest, IsExpectedToBeReplaced) {
+  lose_block_and_checksum();
   remirror(0, 2);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_set_aside_block(2), 'a'), "read_set_aside_block");
 }

@@ -212,6 +212,19 @@ TEST_F(ServerSnapshotTest, FormerMemberDoesNotServeTheSnapshotThatItKeeps) {
   EXPECT_EQ(read_snapshot(0, 1, kFirst), 'a');
 }
 
+// Without a lease, the source cannot know whether a later pair has deleted the snapshot.
+TEST_F(ServerSnapshotTest, SealedMemberServesItOnlyWithALease) {
+  diverge_from_snapshot();
+  world.run_for(2s);
+  grant_copy(0, 2, pb::CopyGrant::MOVE, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_EQ(read_snapshot(0, 1, kFirst), 'a');
+  servers[0].gets_leases = false;
+  world.run_for(5s);
+  ASSERT_TRUE(find_replica(0)->is_sealed());
+  EXPECT_EQ(get_error_code(0, make_request(1, kFirst)), StatusCode::kUnavailable);
+}
+
 TEST_F(ServerSnapshotTest, LeaseCountsForASnapshotOnlyAfterAPlanHasListedIt) {
   diverge_from_snapshot();
   const pb::SnapshotPlan listing_plan = plan;
