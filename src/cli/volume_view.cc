@@ -93,7 +93,7 @@ std::string format_lost_members(const json& volume) {
   }
   if (names.empty()) return "";
   return fmt::format(
-      "Reads wait too. There is no live copy to recover from. Start those of {} that are down.\n",
+      "Reads wait too. No member can serve alone. Start those of {} that are down.\n",
       fmt::join(names, ", "));
 }
 
@@ -139,7 +139,7 @@ std::string format_kept_copies(const json& volume, const json& copies) {
   if (newest == copies.end() || volume.at("health") != "unavailable") return text;
   return text +
          fmt::format(
-             "If both members are lost for good, this says what a promotion loses:\n"
+             "If no member can be brought into service, this says what a promotion loses:\n"
              "  bulkhead volume promote {} --from {}\n",
              format_field(volume, "id"),
              is_segmented(volume) ? "SERVER --segment INDEX" : format_field(*newest, "server"));
@@ -265,9 +265,9 @@ std::string format_explanation(const json& explanation) {
   }
   if (const std::string bad_blocks = format_bad_blocks(volume); !bad_blocks.empty()) {
     text += fmt::format(
-        "It has a replica{}. Each is repaired once the other member or a former member that "
-        "holds it\nis running; a write replaces it too. Until then, a read of it may wait or "
-        "fail.\n",
+        "It has a replica{}. Each is repaired if a running member or former member holds it "
+        "intact.\nOtherwise a read of it waits or fails until it is overwritten. The servers "
+        "log\n`bad on both replicas` for one that is lost.\n",
         bad_blocks);
   }
   for (const json& server : explanation.value("absent_former_members", json::array())) {

@@ -37,7 +37,8 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
       return {"target_busy", "The servers that have space are at their bandwidth cap."};
     case WaitReason::kHoldDown:
       return {"hold_down",
-              "The missing replica may still return. Prioritize the volume to copy it now."};
+              "Its copy is delayed, because the source has just started or the missing replica may "
+              "return. Prioritize the volume to copy it now."};
     case WaitReason::kUnreachable:
     case WaitReason::kConnectionFailed:
       return {"unreachable", "The source server reaches no server with space. Repair the network."};
@@ -53,7 +54,7 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
               "delete volumes."};
     case WaitReason::kNoTarget:
       return {"no_target",
-              "No other server outside the source's rack is in service. Start or add one."};
+              "No other server outside the source's rack is in service. Start, resume or add one."};
     case WaitReason::kKeptCopy:
       return {
           "kept_copy",
