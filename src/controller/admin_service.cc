@@ -387,7 +387,11 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
     }
   }
   if (is_new_snapshot && purger_.make_room_for_snapshot(current))
-    return wait_for_snapshot_space(call);
+    return wait_for_snapshot_space(call, "deleted volumes are being purged for the snapshot");
+  if (request.change_snapshot().action() == pb::ChangeSnapshot::REVERT &&
+      !purger_.get_revert_claims().try_claim_disks(current)) {
+    return wait_for_snapshot_space(call, "another revert is running on a nearly full disk");
+  }
   if (!space_.is_sufficient(plan, **planned)) {
     return space_.request_plan(**planned, get_wait_timeout(*call),
                                [this, call](const Result<SpacePlanner::Plan>& new_plan) {
@@ -411,14 +415,13 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
       });
 }
 
-void AdminService::wait_for_snapshot_space(const AdminCallPointer& call) {
+void AdminService::wait_for_snapshot_space(const AdminCallPointer& call, const char* cause) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(50);
   if (call->get_remaining_time() > 4 * kPollInterval) {
     runtime_.schedule(kPollInterval, scope_.wrap([this, call] { change_volume(call); }));
     return;
   }
-  call->send_reply(
-      absl::UnavailableError("deleted volumes are being purged for the snapshot: retry"));
+  call->send_reply(make_error(StatusCode::kUnavailable, "{}: retry", cause));
 }
 
 // The limits of a resize apply even if it fails. They do not change the revision of a call that is

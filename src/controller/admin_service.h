@@ -47,7 +47,7 @@ class AdminService {
   // Commits a volume's record, and calls back once its segments' records have followed it.
   void refuse_growth(const AdminCallPointer& call, const Status& error);
   void commit_volume(pb::VolumeRecord record, RecordWriter::Priority priority, Callback on_done);
-  void wait_for_snapshot_space(const AdminCallPointer& call);
+  void wait_for_snapshot_space(const AdminCallPointer& call, const char* cause);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
   // Replies with the error unless the volume's record would outlive a loss of etcd.
   void wait_until_stored(const AdminCallPointer& call, VolumeId id, const char* action,

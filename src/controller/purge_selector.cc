@@ -306,6 +306,11 @@ std::uint64_t PurgeSelector::get_purgeable_bytes(NodeId node_id) const {
   return disk.purged_bytes + disk.purgeable_bytes;
 }
 
+bool PurgeSelector::lacks_space(NodeId node_id, std::uint64_t byte_count) const {
+  const auto index = disk_indexes_.find(node_id);
+  return index != disk_indexes_.end() && disks_[index->second].free_bytes < byte_count;
+}
+
 bool PurgeSelector::select_on_disk(Disk& disk, std::uint64_t free_bytes) {
   const auto has_space = [&] { return disk.free_bytes >= free_bytes; };
   if (has_space()) return true;

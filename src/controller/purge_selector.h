@@ -60,6 +60,8 @@ class PurgeSelector {
   bool keep_free(NodeId node_id, std::uint64_t percent, std::uint64_t byte_count = 0);
   // What all purges together, selected or not, would free on the node's disk.
   [[nodiscard]] std::uint64_t get_purgeable_bytes(NodeId node_id) const;
+  // Whether the node is up, and its disk has less than `byte_count` free.
+  [[nodiscard]] bool lacks_space(NodeId node_id, std::uint64_t byte_count) const;
   // Leaves `share` of the zone's capacity free, and `demand_bytes` besides.
   bool keep_reserve(double share, std::uint64_t demand_bytes);
 

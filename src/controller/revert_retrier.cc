@@ -18,7 +18,16 @@ RevertRetrier::RevertRetrier(Runtime& runtime, ZoneState& zone, ConfigManager& c
                              VolumePurger& purger)
     : runtime_(runtime), zone_(zone), configs_(configs), purger_(purger) {
   configs.add_observer(scope_.wrap(std::bind_front(&RevertRetrier::update_volume, this)));
-  for (const VolumeId id : zone.volumes.get_operation_ids()) update_volume(*zone.volumes.find(id));
+  for (const VolumeId id : zone.volumes.get_operation_ids()) {
+    const pb::VolumeRecord& record = *zone.volumes.find(id);
+    // An earlier leader may have purged for it.
+    if (id == get_owner_id(record) &&
+        find_operation(record, pb::VolumeOperation::kRevert) != nullptr) {
+      purger.get_revert_claims().renew_claim(
+          record, record.snapshots().last_revert_refusal() == pb::SNAPSHOT_NO_SPACE);
+    }
+    update_volume(record);
+  }
 }
 
 void RevertRetrier::set_policy(VolumeId id, RefusalPolicy policy) {
@@ -28,12 +37,23 @@ void RevertRetrier::set_policy(VolumeId id, RefusalPolicy policy) {
 
 RefusalPolicy RevertRetrier::decide_policy(const pb::VolumeRecord& volume,
                                            pb::SnapshotRefusal refusal) {
-  if (refusal == pb::SNAPSHOT_NO_SPACE && !is_revert_refused(volume) &&
-      purger_.make_room_for_revert(volume)) {
-    return RefusalPolicy::kRetry;
+  const VolumeId id(volume.volume_id());
+  if (!is_revert_refused(volume)) {
+    RevertClaims& claims = purger_.get_revert_claims();
+    const bool was_making_room = purger_.is_making_room(id);
+    if (refusal == pb::SNAPSHOT_NO_SPACE && purger_.make_room_for_revert(volume)) {
+      claims.renew_claim(volume, /*has_purged=*/true);
+      // The backoff of a long wait would outlast the claim.
+      if (!was_making_room) retries_.erase(id);
+      return RefusalPolicy::kRetry;
+    }
+    if (refusal == pb::SNAPSHOT_CHECK_PASSED) {
+      claims.renew_claim(volume, /*has_purged=*/false);
+    } else {
+      claims.release_claim(id);
+    }
   }
-  return failable_ids_.contains(VolumeId(volume.volume_id())) ? RefusalPolicy::kFail
-                                                              : RefusalPolicy::kRetry;
+  return failable_ids_.contains(id) ? RefusalPolicy::kFail : RefusalPolicy::kRetry;
 }
 
 void RevertRetrier::update_volume(const pb::VolumeRecord& record) {
@@ -41,6 +61,7 @@ void RevertRetrier::update_volume(const pb::VolumeRecord& record) {
   if (record.is_deleted() || find_operation(record, pb::VolumeOperation::kRevert) == nullptr) {
     failable_ids_.erase(id);
     retries_.erase(id);
+    purger_.get_revert_claims().release_claim(id);
     return;
   }
   if (id != get_owner_id(record) || record.is_unconfirmed() || !is_revert_refused(record)) return;
@@ -61,8 +82,10 @@ void RevertRetrier::retry_volume(VolumeId id) {
   if (retry == retries_.end()) return;
   pb::VolumeRecord record = *zone_.volumes.find(id);
   if (!is_revert_refused(record)) return;
-  if (!is_propagated(zone_.volumes, record) || !retry_revert(zone_, record))
-    return update_volume(record);
+  if (!is_propagated(zone_.volumes, record) || !retry_revert(zone_, record) ||
+      !purger_.get_revert_claims().try_claim_disks(record)) {
+    return update_volume(*zone_.volumes.find(id));
+  }
   retry->second.attempt_count =
       std::min(retry->second.attempt_count + 1, kMaxRevertRetryDoublingCount);
   configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});

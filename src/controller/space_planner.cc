@@ -141,7 +141,8 @@ void SpacePlanner::request_plan(const pb::VolumeRecord& volume, const Strategy& 
   const bool may_follow_purge =
       !volume.placement_rules().spread_group().empty() &&
       runtime_.get_time() < purger_.get_settling_time() + placement::kInventoryTimeout;
-  if (!purger_.has_candidates() && !may_follow_purge)
+  if (!purger_.has_candidates() && !may_follow_purge &&
+      !purger_.get_revert_claims().has_reservations())
     return place_plan(list_growth(volume), strategy, timeout, std::move(on_done));
   const auto request = requests_.insert(
       requests_.end(), {volume, strategy, runtime_.get_time() + timeout, std::move(on_done)});
@@ -164,6 +165,25 @@ bool SpacePlanner::is_group_busy(const Request& request) const {
   return false;
 }
 
+bool SpacePlanner::uses_reserved_disk(const Plan& plan) const {
+  const auto is_reserved = [this](NodeId id) {
+    return purger_.get_revert_claims().is_reserved(id);
+  };
+  return std::ranges::any_of(plan, [&](const Growth& growth) {
+    return std::ranges::any_of(growth.node_ids, is_reserved) ||
+           std::ranges::any_of(growth.allowed_node_ids, is_reserved);
+  });
+}
+
+// Its selection would count on the space that a revert is about to take.
+bool SpacePlanner::needs_reserved_disk(const PurgeSelector& selector,
+                                       const Request& request) const {
+  if (!purger_.get_revert_claims().has_reservations()) return false;
+  PurgeSelector trial = selector;
+  const std::optional<Plan> plan = select_space(trial, request);
+  return plan && uses_reserved_disk(*plan);
+}
+
 void SpacePlanner::try_placement(RequestList::iterator request) {
   if (is_group_busy(*request)) return retry_placement(request);
   Plan pairs = list_growth(request->volume);
@@ -180,6 +200,10 @@ void SpacePlanner::try_placement(RequestList::iterator request) {
   place_plan(std::move(pairs), strategy,
              std::max(Duration::zero(), request->deadline - runtime_.get_time()),
              [this, request](Result<Plan> plan) {
+               if (plan.ok() && uses_reserved_disk(*plan)) {
+                 release_plan(*plan);
+                 return retry_placement(request);
+               }
                const Status status = plan.ok() ? check_plan(*plan, request->volume) : plan.status();
                if (!absl::IsResourceExhausted(status))
                  return finish_request(request, status.ok() ? std::move(plan) : status);
@@ -226,7 +250,7 @@ void SpacePlanner::select_purges() {
   for (auto request = requests_.begin();
        request != requests_.end() && count < kMaxRequestsPerSelection; ++request) {
     if (request->refusal.ok()) continue;
-    if (is_group_busy(*request)) {
+    if (is_group_busy(*request) || needs_reserved_disk(selector, *request)) {
       if (std::exchange(request->is_waiting_for_selection, false))
         retried_requests.push_back(request);
       continue;

@@ -88,6 +88,10 @@ class SpacePlanner {
   void release_plan(const Plan& plan);
   // Whether another volume may yet take servers that the request's spread group then forbids.
   [[nodiscard]] bool is_group_busy(const Request& request) const;
+  // See RevertClaims::is_reserved().
+  [[nodiscard]] bool uses_reserved_disk(const Plan& plan) const;
+  [[nodiscard]] bool needs_reserved_disk(const PurgeSelector& selector,
+                                         const Request& request) const;
   void try_placement(RequestList::iterator request);
   void finish_request(RequestList::iterator request, Result<Plan> plan);
   Status check_plan(const Plan& plan, pb::VolumeRecord volume);

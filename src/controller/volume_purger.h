@@ -3,6 +3,7 @@
 #include "controller/config_manager.h"
 #include "controller/node_service.h"
 #include "controller/purge_selector.h"
+#include "controller/revert_claims.h"
 #include "protocol/placement.pb.h"
 #include "protocol/rpc_client.h"
 #include "protocol/timing.h"
@@ -45,6 +46,7 @@ class VolumePurger {
   bool make_room_for_snapshot(const pb::VolumeRecord& volume);
   bool make_room_for_revert(const pb::VolumeRecord& volume);  // That a member has just refused.
   [[nodiscard]] bool is_making_room(VolumeId id) const { return room_requests_.contains(id); }
+  RevertClaims& get_revert_claims() { return revert_claims_; }
   // Bounds the records that a tenant can leave behind, by purging its oldest.
   void enforce_count_limit(const std::string& tenant, const pb::Quota& quota);
 
@@ -96,6 +98,7 @@ class VolumePurger {
   const WallTime wall_start_time_ = runtime_.get_wall_time();
   absl::flat_hash_map<NodeId, Time> purge_times_;  // Of the last tombstone of a member.
   std::map<VolumeId, RoomRequest> room_requests_;
+  RevertClaims revert_claims_{runtime_, zone_};
   Timer timer_;
   CallbackScope scope_;
 };

@@ -73,6 +73,97 @@ class RevertTest : public SnapshotZoneTest {
   VolumeId id_;
 };
 
+// Volumes "v" and "w" share their nodes, which a deleted volume fills.
+class ConcurrentRevertTest : public RevertTest {
+ protected:
+  ConcurrentRevertTest() {
+    set_node_capacity(4 * kMiB);
+    create_snapshotted_volume(1);
+    other_id_ = create_sized_volume("w", kMiB);
+    for (const std::uint64_t node_id : {1, 2}) hold_snapshot(node_id, other_id_);
+    deleted_id_ = create_sized_volume("deleted", kMiB);
+    call_for_volume("volume {name: 'deleted'} delete_volume {is_restorable: true}");
+    world_.run_for(2s);
+  }
+  VolumeId create_sized_volume(const std::string& name, std::uint64_t size_bytes) {
+    return VolumeId(
+        call_for_volume(fmt::format("create_volume {{name: '{}' size_bytes: {}}}", name, size_bytes))
+            .config()
+            .volume_id());
+  }
+  void refuse_attempt_until_purge() {
+    for (const std::uint64_t node_id : {1, 2})
+      get_report(node_id, id_).set_revert_lacking_bytes(kMiB);
+    answer_attempt(0, pb::SNAPSHOT_NO_SPACE);
+    wait_until([&] { return get_record(deleted_id_).is_deleted(); });
+  }
+  void start_other_revert() {
+    start_call("volume {name: 'w'} change_snapshot {action: REVERT name: 's'}");
+  }
+  bool is_other_reverting() {
+    return find_operation(get_record(other_id_), pb::VolumeOperation::kRevert) != nullptr;
+  }
+  void expect_other_revert_to_follow() {
+    world_.run_for(500ms);
+    EXPECT_FALSE(is_other_reverting());
+    answer_attempt(0, pb::SNAPSHOT_NOT_REFUSED);
+    world_.run_for(200ms);
+    EXPECT_TRUE(is_other_reverting());
+  }
+
+  VolumeId other_id_;
+  VolumeId deleted_id_;
+};
+
+TEST_F(ConcurrentRevertTest, RevertWaitsForOneThatHasPurged) {
+  start_call(kRevertRequest);
+  refuse_attempt_until_purge();
+  start_other_revert();
+  expect_other_revert_to_follow();
+}
+
+TEST_F(ConcurrentRevertTest, RevertWaitsForOneThatMayPurge) {
+  start_call(kRevertRequest);
+  wait_for_attempt(0);
+  start_other_revert();
+  expect_other_revert_to_follow();
+}
+
+TEST_F(ConcurrentRevertTest, RevertWaitsForOneThatAnEarlierLeaderHasPurgedFor) {
+  start_call(kRevertRequest);
+  refuse_attempt_until_purge();
+  replace_leader();
+  start_other_revert();
+  expect_other_revert_to_follow();
+}
+
+TEST_F(ConcurrentRevertTest, CreateWaitsForARevertThatHasPurged) {
+  start_call(kRevertRequest);
+  refuse_attempt_until_purge();
+  const PendingReply create = start_call("create_volume {name: 'new' size_bytes: 4096}");
+  world_.run_for(500ms);
+  EXPECT_FALSE(create->has_value());
+  answer_attempt(0, pb::SNAPSHOT_NOT_REFUSED);
+  EXPECT_TRUE(wait_for_reply(create).ok());
+}
+
+TEST_F(ConcurrentRevertTest, RevertsOverlapIfTheDisksCanHoldBoth) {
+  set_node_capacity(kGiB);
+  start_call(kRevertRequest);
+  start_other_revert();
+  wait_for_attempt(0);
+  world_.run_for(200ms);
+  EXPECT_TRUE(is_other_reverting());
+}
+
+TEST_F(ConcurrentRevertTest, UnansweredRevertDelaysAnotherOnlyBriefly) {
+  start_call(kRevertRequest);
+  refuse_attempt_until_purge();
+  start_other_revert();
+  world_.run_for(6s);
+  EXPECT_TRUE(is_other_reverting());
+}
+
 TEST_F(RevertTest, RefusalFailsACallThatStillWaits) {
   create_snapshotted_volume(1);
   const PendingReply reply = start_call(kRevertRequest);

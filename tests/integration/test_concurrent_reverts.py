@@ -1,10 +1,9 @@
-"""A purge reserves nothing, so another revert can take the space that it has freed."""
+"""A revert gets the space that it has purged, also beside another revert."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import MIB, connect_nbd, generate_data, wait_until, write_range
 from harness.api import Api
-from harness.known_issue import check_promise, mark_known_issue
 from harness.retrying_api import RetryingApi
 from test_purges import list_deleted_names, wait_for_reports
 from test_snapshot_purges import VOLUMES
@@ -38,11 +37,10 @@ def check_reverts(cluster):
         wait_until(lambda: not list_deleted_names(cluster), "the first revert has purged")
         is_second_reverted = revert_volume("second").status < 300
         response = first_revert.result(timeout=60)
-    check_promise(response.status < 300 or not is_second_reverted,
-                  f"the revert has purged a volume and did not complete: {response.body}")
+    assert response.status < 300 or not is_second_reverted, (
+        f"the revert has purged a volume and did not complete: {response.body}")
 
 
-@mark_known_issue("A concurrent revert can take the space that another revert's purge has freed")
 def test_revert_gets_the_space_that_it_has_purged(start_cluster):
     for _ in range(CLUSTER_COUNT):
         cluster = start_cluster(servers_per_zone=2, server_capacity="128MiB", shards=1)
