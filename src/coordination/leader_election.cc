@@ -136,7 +136,10 @@ void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
     is_etcd_full_ = false;
   }
   // The extensions that a leader uses add up, or one that hardly runs would keep its term for ever.
-  if (now - overdue_at_ > kExtensionTerm) used_extension_ = Duration::zero();
+  if (std::exchange(observed_term_id_, leader.value) != leader.value ||
+      now - overdue_at_ > kExtensionTerm) {
+    used_extension_ = Duration::zero();
+  }
   if (unchanged_duration_ > kTakeoverDelay) {
     used_extension_ += elapsed;
     overdue_at_ = now;

@@ -115,10 +115,11 @@ class LeaderElection {
   std::string ended_term_id_;
   bool has_polled_ = false;
   std::int64_t observed_revision_ = 0;
+  std::string observed_term_id_;
   Duration unchanged_duration_{};
   Time polled_at_;
   Time overdue_at_;            // The last poll that came after kTakeoverDelay without a renewal.
-  Duration used_extension_{};  // The sum of the time beyond that delay.
+  Duration used_extension_{};  // The sum of the time beyond that delay, in the observed term.
   NodeContacts contacts_;
   std::optional<Time> unreachable_since_;  // Since when the polls have found the leader so.
   bool has_replaced_unreachable_ = false;  // In the last campaign.

@@ -212,6 +212,21 @@ TEST_F(LaggingLeaderTest, IsReplacedIfItHardlyRuns) {
   EXPECT_EQ(standby_->term_count, 1);
 }
 
+TEST_F(LaggingLeaderTest, SuccessorGetsAnExtensionOfItsOwn) {
+  leader_.process.crash();
+  const auto renew_term = [this](const char* term_id) {
+    ASSERT_TRUE(cluster_
+                    .commit({.operations = {{"election/leader", term_id},
+                                            {"election/leader/extension", "6400"}}})
+                    .ok());
+  };
+  for (int count = 0; count < 2; ++count) {
+    renew_term("third/1@3");
+    world_.run_for(4s);
+  }
+  EXPECT_EQ(standby_->term_count, 0);
+}
+
 TEST_F(LaggingLeaderTest, IsReplacedPromptlyAfterItHasRecovered) {
   world_.run_for(11s);
   leader_.process.crash();
