@@ -1,4 +1,4 @@
-# A revert was refused for the space of a volume that no longer existed (partly fixed)
+# A revert was refused for the space of a volume that no longer existed
 
 **Found by** a tester of the space pool. With four shards, a revert that fitted was refused 1.5 s after another volume was created and purged at once, in five of five attempts. A repetition after 6 s worked.
 
@@ -6,8 +6,10 @@
 
 **Fix.** The shard checks after each allocation. The tester's script then had one refusal in five attempts.
 
-**What remains.** By reading, a request also stays for 5 s if its volume is purged while the replica still waits for the pool. That case has no test.
+**Second cause.** A request also stayed for 5 s if its volume was purged while the replica still waited for the pool. So did that of a resize that was cancelled or purged while it waited. A unit test showed all three.
 
-**Cost.** None.
+**Second fix.** The shard withdraws its requests when such a wait ends without an allocation, and renews those of its running reverts, as after [a refused revert](refused-revert-kept-its-space.md). The tester's script was not run again.
 
-**Test.** `SpacePoolTest.RequestOfAReplicaThatIsDeletedAtOnceKeepsNoSpace`.
+**Cost.** Another allocation that waits on the same shard has to ask again, which a create or resize does within 50 ms.
+
+**Tests.** `SpacePoolTest.RequestOfAReplicaThatIsDeletedAtOnceKeepsNoSpace` and `AbandonedAllocationTest`.

@@ -131,7 +131,10 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
   Replica* replica = find_replica(id);
   if (replica == nullptr) {
     if (source != ConfigSource::kController) return;
-    if (missing_replicas_.erase(id) != 0) notify_change(id);
+    if (missing_replicas_.erase(id) != 0) {
+      if (!is_named_by(config)) store_.mark_request_abandoned();
+      notify_change(id);
+    }
     if (is_named_by(config)) create_member(config);
     return;
   }
@@ -609,8 +612,12 @@ Result<Replica*> ReplicaTable::create_unreserved_replica(const pb::ReplicaRecord
 }
 
 void ReplicaTable::resize_replica(Replica& replica, Eviction eviction) {
-  undersized_ids_.erase(replica.get_id());
   const std::uint64_t size = get_reserved_size(replica.get_config());
+  if (undersized_ids_.erase(replica.get_id()) != 0 &&
+      (!replica.is_member() || replica.get_stored().size >= size)) {
+    store_.mark_request_abandoned();
+    notify_change(replica.get_id());
+  }
   if (replica.is_former_member() || replica.is_cached()) return;
   if (replica.get_stored().size >= size) {
     // Releases the reservation of a resize that has failed.
@@ -663,7 +670,7 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
 }
 
 void ReplicaTable::erase_replica(PairId id) {
-  undersized_ids_.erase(id);
+  if (undersized_ids_.erase(id) != 0) store_.mark_request_abandoned();
   unavailable_ids_.erase(id);
   cached_ids_.erase(id);
   snapshots_.forget_pair(id);

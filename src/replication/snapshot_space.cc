@@ -106,8 +106,12 @@ void SnapshotSpace::withdraw_ended_revert(const Replica& replica, Account& accou
   }
   account.revert_request.reset();
   if (progress.revert_refusal() == pb::SNAPSHOT_NOT_REFUSED) return;  // It has used the space.
+  withdraw_requests();
+}
+
+void SnapshotSpace::withdraw_requests() {
   store_.withdraw_space_requests();
-  // Their space may have been promised to a peer.
+  // The space of a running revert may have been promised to a peer.
   for (const auto& [id, other] : accounts_) {
     if (other.revert_request &&
         runtime_.get_time() - other.revert_request->requested_at < kRevertRequestLifetime) {
@@ -288,6 +292,7 @@ void SnapshotSpace::handle_request(Replica& replica, const pb::SpaceRequest& req
 }
 
 void SnapshotSpace::update_replica(PairId id) {
+  if (store_.has_abandoned_request()) withdraw_requests();
   const auto found = accounts_.find(id);
   if (found == accounts_.end()) return;
   if (const Replica* replica = replicas_.find_pairing(id, found->second.pairing_id))

@@ -94,6 +94,7 @@ class SnapshotSpace {
   std::optional<pb::SnapshotRefusal> check_own_revert(const Replica& replica,
                                                       const pb::SnapshotRecord& record);
   void withdraw_ended_revert(const Replica& replica, Account& account);
+  void withdraw_requests();
   Account& get_account(const Replica& replica);
   void send_request(Replica& replica, Account& account, const pb::SpaceRequest& request);
   void handle_request(Replica& replica, const pb::SpaceRequest& request);

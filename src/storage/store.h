@@ -256,6 +256,10 @@ class Store {
   virtual bool request_free_bytes(std::uint64_t byte_count) = 0;
   // Ends all of this shard's requests now. The allocations that were waiting are retried.
   virtual void withdraw_space_requests() = 0;
+  // Call when an allocation that was waiting is no longer needed. The mark lasts until the next
+  // withdrawal, which is left to the caller that can renew the requests promised to a peer.
+  virtual void mark_request_abandoned() = 0;
+  [[nodiscard]] virtual bool has_abandoned_request() const = 0;
   [[nodiscard]] virtual bool is_awaiting_space() const = 0;
   // The pool keeps this many bytes free on this shard, unless a request needs them.
   virtual void set_aside_bytes(std::uint64_t byte_count) = 0;

@@ -64,7 +64,10 @@ bool PoolMember::request_free_bytes(std::uint64_t byte_count) {
 }
 
 // The quota shrinks only at the next step, so the caller can renew a request without losing rows.
-void PoolMember::withdraw_requests() { requested_quota_ = 0; }
+void PoolMember::withdraw_requests() {
+  requested_quota_ = 0;
+  has_abandoned_request_ = false;
+}
 
 void PoolMember::request_cache_eviction(std::uint64_t byte_count) {
   cache_eviction_bytes_ = byte_count;

@@ -33,6 +33,8 @@ class PoolMember {
   // Returns whether `byte_count` bytes are not free yet, but other shards can provide them.
   bool request_free_bytes(std::uint64_t byte_count);
   void withdraw_requests();
+  void mark_request_abandoned() { has_abandoned_request_ = true; }
+  [[nodiscard]] bool has_abandoned_request() const { return has_abandoned_request_; }
   [[nodiscard]] bool is_awaiting_space() const { return is_awaiting_space_; }
   void set_aside_bytes(std::uint64_t byte_count) { set_aside_bytes_ = byte_count; }
   void request_cache_eviction(std::uint64_t byte_count);
@@ -63,6 +65,7 @@ class PoolMember {
   std::uint64_t last_committed_count_ = 0;
   Time request_expires_at_;
   bool is_awaiting_space_ = false;  // Until the allocations are retried.
+  bool has_abandoned_request_ = false;
   std::uint64_t set_aside_bytes_ = 0;
   std::uint64_t cache_eviction_bytes_ = 0;
   Time cache_eviction_expires_at_;

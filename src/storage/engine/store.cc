@@ -126,6 +126,12 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   void withdraw_space_requests() override {
     if (pool_member_) pool_member_->withdraw_requests();
   }
+  void mark_request_abandoned() override {
+    if (pool_member_) pool_member_->mark_request_abandoned();
+  }
+  [[nodiscard]] bool has_abandoned_request() const override {
+    return pool_member_ && pool_member_->has_abandoned_request();
+  }
   [[nodiscard]] bool is_awaiting_space() const override {
     return pool_member_ && pool_member_->is_awaiting_space();
   }
