@@ -12,6 +12,6 @@
 
 **Cost.** A create that needs the selector's layout takes 1.5 s longer.
 
-**Standbys and clones.** The first fix bound neither a reserved standby nor a clone's segments, so those could still take the room that another segment needed. This was found by reading, and no cluster showed it. A clone's segments now go to the holders that the selector has chosen. A request to placement cannot name a standby's disk, and a fetch chooses its own servers. For those, the selector purges only if every order of placement's choices then fits (`PurgeSelector::fit_any_layout()`), and otherwise refuses without a purge. Such a create may therefore purge more than its best layout needs, or be refused until deleted volumes are purged by hand or expire.
+**Standbys and clones.** The first fix bound neither a reserved standby nor a clone's segments, so those could still take the room that another segment needed. This was found by reading, and no cluster showed it. A clone's segments now go to the holders that the selector has chosen. A request to placement cannot name a standby's disk, and a fetch chooses its own servers. For those, the selector purges only if every order of placement's choices then fits (`PurgeSelector::fit_any_layout()`), and otherwise refuses without a purge. Such a create may therefore purge more than its best layout needs, or be refused until deleted volumes are purged by hand or expire. A [later fix](segments-that-fit-one-layout-were-refused.md) names those disks too.
 
-**Tests.** `test_segments_that_fit_in_only_one_way_succeed_after_their_purges` and `test_concurrent_creates_of_a_spread_group_purge_only_for_the_one_that_fits` in `test_purges.py`, and there also `test_segments_with_reserved_standbys_purge_only_if_any_layout_fits` and `test_clone_with_segments_succeeds_after_its_purges`. The last one passes without the change too.
+**Tests.** `test_segments_that_fit_in_only_one_way_succeed_after_their_purges` and `test_concurrent_creates_of_a_spread_group_purge_only_for_the_one_that_fits` in `test_purges.py`, and there also `test_segments_with_reserved_standbys_purge_only_if_a_layout_fits` and `test_clone_with_segments_succeeds_after_its_purges`. The last one passes without the change too.

@@ -127,13 +127,14 @@ void PurgeSelector::limit_free_space(const pb::RecoveryStatus& status, bool coun
 
 bool PurgeSelector::add_replicas(int count, std::uint64_t size_bytes,
                                  std::set<std::string_view> used_racks) {
-  member_ids_.clear();
+  pair_layout_ = {};
   max_replica_bytes_ = std::max(max_replica_bytes_, size_bytes);
   for (int index = 0; index < count; ++index) {
     Disk* disk = add_replica(size_bytes, used_racks, [](NodeId) { return true; });
     if (disk == nullptr) return false;
     disk->new_pair_bytes += size_bytes;
-    if (index < 2) std::ranges::copy(disk->node_ids, std::back_inserter(member_ids_));
+    std::ranges::copy(disk->node_ids, std::back_inserter(index < 2 ? pair_layout_.member_ids
+                                                                   : pair_layout_.standby_ids));
   }
   return true;
 }
@@ -167,27 +168,34 @@ void PurgeSelector::add_deleted_copy(VolumeId volume_id, std::uint64_t size_byte
 
 bool PurgeSelector::add_clone(int replica_count, std::uint64_t size_bytes,
                               const std::set<NodeId>& holder_ids, std::uint64_t origin_bytes) {
-  const auto try_selection = [&](std::uint64_t member_bytes,
-                                 absl::FunctionRef<bool(NodeId)> is_allowed) {
+  const auto is_holder = [&](const Disk& disk) {
+    return std::ranges::any_of(disk.node_ids, [&](NodeId id) { return holder_ids.contains(id); });
+  };
+  const auto try_selection = [&](bool may_fetch) {
+    const auto get_size = [&](const Disk& disk) -> std::optional<std::uint64_t> {
+      if (is_holder(disk)) return size_bytes;
+      return may_fetch ? std::optional(size_bytes + origin_bytes) : std::nullopt;
+    };
     PurgeSelector trial = *this;
     std::set<std::string_view> used_racks;
-    std::vector<NodeId> member_ids;
-    for (int index = 0; index < 2; ++index) {
-      Disk* disk = trial.add_replica(member_bytes, used_racks, is_allowed);
+    PairLayout layout;
+    for (int index = 0; index < replica_count; ++index) {
+      const bool is_standby = index >= 2;
+      Disk* disk = is_standby
+                       ? trial.add_replica(size_bytes, used_racks, [](NodeId) { return true; })
+                       : trial.add_replica(used_racks, get_size);
       if (disk == nullptr) return false;
-      disk->new_pair_bytes += member_bytes;
-      std::ranges::copy(disk->node_ids, std::back_inserter(member_ids));
+      disk->new_pair_bytes += is_standby ? size_bytes : get_size(*disk).value_or(0);
+      layout.needs_fetch |= !is_standby && !is_holder(*disk);
+      std::ranges::copy(disk->node_ids,
+                        std::back_inserter(is_standby ? layout.standby_ids : layout.member_ids));
     }
-    if (!trial.add_replicas(replica_count - 2, size_bytes, used_racks)) return false;
     *this = std::move(trial);
-    member_ids_ = std::move(member_ids);
+    pair_layout_ = std::move(layout);
     return true;
   };
   max_replica_bytes_ = std::max(max_replica_bytes_, size_bytes + origin_bytes);
-  if (try_selection(size_bytes, [&](NodeId id) { return holder_ids.contains(id); })) return true;
-  const bool fits = try_selection(size_bytes + origin_bytes, [](NodeId) { return true; });
-  member_ids_.clear();
-  return fits;
+  return try_selection(/*may_fetch=*/false) || try_selection(/*may_fetch=*/true);
 }
 
 // A slot is the room for the largest replica, and a pair takes at most one in each rack. A pair is
@@ -255,15 +263,34 @@ bool PurgeSelector::grow_pair(VolumeId pair_id, std::array<NodeId, 2> node_ids,
 PurgeSelector::Disk* PurgeSelector::add_replica(std::uint64_t size_bytes,
                                                 std::set<std::string_view>& used_racks,
                                                 absl::FunctionRef<bool(NodeId)> is_allowed) {
+  return add_replica(used_racks, [&](const Disk& disk) {
+    return std::ranges::any_of(disk.node_ids, is_allowed) ? std::optional(size_bytes)
+                                                          : std::nullopt;
+  });
+}
+
+PurgeSelector::Disk* PurgeSelector::add_replica(
+    std::set<std::string_view>& used_racks,
+    absl::FunctionRef<std::optional<std::uint64_t>(const Disk&)> get_size) {
+  absl::flat_hash_map<std::string_view, std::uint64_t> slot_counts;  // By rack.
+  if (prefers_large_racks_) {
+    for (const Disk& disk : disks_) {
+      if (const auto size = get_size(disk); size && is_target(disk, used_racks))
+        slot_counts[disk.rack] += (disk.free_bytes + disk.purgeable_bytes) / *size;
+    }
+  }
   const auto get_rank = [&](const Disk& disk) {
-    return std::pair(!deleted_spread_volumes_.contains(disk.server_name), disk.free_bytes);
+    return std::tuple(prefers_large_racks_ ? slot_counts[disk.rack] : 0,
+                      !deleted_spread_volumes_.contains(disk.server_name), disk.free_bytes);
   };
   Disk* best = nullptr;
+  std::uint64_t size_bytes = 0;
   for (Disk& disk : disks_) {
-    if (disk.free_bytes + disk.purgeable_bytes >= size_bytes &&
-        (best == nullptr || get_rank(disk) > get_rank(*best)) && is_target(disk, used_racks) &&
-        std::ranges::any_of(disk.node_ids, is_allowed)) {
+    if (best != nullptr && get_rank(disk) <= get_rank(*best)) continue;
+    const std::optional<std::uint64_t> size = get_size(disk);
+    if (size && disk.free_bytes + disk.purgeable_bytes >= *size && is_target(disk, used_racks)) {
       best = &disk;
+      size_bytes = *size;
     }
   }
   if (best == nullptr) return nullptr;

@@ -19,6 +19,13 @@ namespace bulkhead {
 // returned false, no purge would be enough, and the selection must be dropped.
 class PurgeSelector {
  public:
+  // The nodes of the disks that the last add_replicas() or add_clone() has chosen.
+  struct PairLayout {
+    std::vector<NodeId> member_ids;
+    std::vector<NodeId> standby_ids;
+    bool needs_fetch = false;  // A member's disk lacks the origin.
+  };
+
   // `excluded_servers` take no new replicas.
   PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers);
   // Only for the disks of `node_ids`, which take no new replicas.
@@ -34,6 +41,10 @@ class PurgeSelector {
   // selection must not be purged.
   void limit_free_space(const pb::RecoveryStatus& status, bool counts_reservations = false);
 
+  // Later replicas go to the racks that could hold the most of them, even if that takes more
+  // purges than the disks with the most free space. A volume's last pairs then still find racks.
+  void set_large_racks_preferred(bool is_preferred) { prefers_large_racks_ = is_preferred; }
+
   // Each in another rack, and outside `used_racks`.
   bool add_replicas(int count, std::uint64_t size_bytes,
                     std::set<std::string_view> used_racks = {});
@@ -44,8 +55,8 @@ class PurgeSelector {
   // copy, and none outside its spread group has the room beside kWriterReserve.
   void add_deleted_copy(VolumeId volume_id, std::uint64_t size_bytes,
                         const std::set<std::string_view>& source_racks);
-  // Each in another rack. The two members are on `holder_ids` if they fit there, and otherwise need
-  // `origin_bytes` besides. A third replica is a standby, which needs no origin.
+  // Each in another rack. The two members are on `holder_ids` if they fit there. On another disk,
+  // one needs `origin_bytes` besides. A third replica is a standby, which needs no origin.
   bool add_clone(int replica_count, std::uint64_t size_bytes, const std::set<NodeId>& holder_ids,
                  std::uint64_t origin_bytes);
   // After the volume's `pair_count` new pairs were added. Makes room for them on whichever disks
@@ -65,9 +76,7 @@ class PurgeSelector {
   // Leaves `share` of the zone's capacity free, and `demand_bytes` besides.
   bool keep_reserve(double share, std::uint64_t demand_bytes);
 
-  // The nodes of the two disks that the last add_replicas() has chosen first. After
-  // add_clone(), those of its members, or none if they have to fetch the origin.
-  [[nodiscard]] const std::vector<NodeId>& get_member_ids() const { return member_ids_; }
+  [[nodiscard]] const PairLayout& get_pair_layout() const { return pair_layout_; }
   [[nodiscard]] const std::set<VolumeId>& get_selected_ids() const { return selected_ids_; }
 
  private:
@@ -102,6 +111,9 @@ class PurgeSelector {
   // Returns the chosen disk, or null.
   Disk* add_replica(std::uint64_t size_bytes, std::set<std::string_view>& used_racks,
                     absl::FunctionRef<bool(NodeId)> is_allowed);
+  // `get_size` has no value for a disk that must not be chosen.
+  Disk* add_replica(std::set<std::string_view>& used_racks,
+                    absl::FunctionRef<std::optional<std::uint64_t>(const Disk&)> get_size);
   bool grow_replica(Disk& disk, std::uint64_t added_bytes);
   bool select_on_disk(Disk& disk, std::uint64_t free_bytes);
   // Passes over the volumes that free nothing on a disk for which `is_lacking` holds.
@@ -128,7 +140,8 @@ class PurgeSelector {
   std::uint64_t free_bytes_ = 0;
   std::optional<std::set<VolumeId>> kept_ids_;  // list_volumes_with_kept_writes(), once needed.
   std::set<VolumeId> selected_ids_;
-  std::vector<NodeId> member_ids_;
+  PairLayout pair_layout_;
+  bool prefers_large_racks_ = false;
   std::uint64_t max_replica_bytes_ = 0;  // Of the current volume's new pairs, with an origin.
 };
 

@@ -108,6 +108,7 @@ pb::PlacementRequest SpacePlanner::make_request(const pb::VolumeRecord& volume,
     place.set_size_bytes(growth.size_bytes);
     place.set_further_bytes(growth.further_bytes);
     for (const NodeId id : growth.allowed_node_ids) place.add_allowed_node_ids(id);
+    for (const NodeId id : growth.allowed_standby_ids) place.add_allowed_standby_ids(id);
     place.set_tenant(volume.tenant());
     if (volume.has_placement_rules()) *place.mutable_placement_rules() = volume.placement_rules();
     return request;
@@ -171,7 +172,8 @@ bool SpacePlanner::uses_reserved_disk(const Plan& plan) const {
   };
   return std::ranges::any_of(plan, [&](const Growth& growth) {
     return std::ranges::any_of(growth.node_ids, is_reserved) ||
-           std::ranges::any_of(growth.allowed_node_ids, is_reserved);
+           std::ranges::any_of(growth.allowed_node_ids, is_reserved) ||
+           std::ranges::any_of(growth.allowed_standby_ids, is_reserved);
   });
 }
 
@@ -289,34 +291,54 @@ std::optional<SpacePlanner::Plan> SpacePlanner::select_space(PurgeSelector& sele
                                                              const Request& request) const {
   PurgeSelector trial = selector;
   trial.set_volume(request.volume);
-  std::uint64_t demand_bytes = purger_.get_recovery_demand();
   Plan plan = list_growth(request.volume);
-  for (Growth& growth : plan) {
-    if (!request.strategy.select_space(trial, growth)) return std::nullopt;
-    if (is_new_pair(growth)) growth.allowed_node_ids = trial.get_member_ids();
-    // Placement requires room for the growth of a reserved standby, but on no particular disk.
-    if (!is_new_pair(growth) && count_reserved_replicas(request.volume) > 2)
+  const auto pair_count = std::ranges::count_if(plan, is_new_pair);
+  const auto select_pairs = [&] {
+    return std::ranges::all_of(plan, [&](Growth& growth) {
+      if (!request.strategy.select_space(trial, growth)) return false;
+      if (!is_new_pair(growth)) return true;
+      const PurgeSelector::PairLayout& layout = trial.get_pair_layout();
+      growth.allowed_node_ids = layout.member_ids;
+      growth.allowed_standby_ids = layout.standby_ids;
+      growth.needs_fetch = layout.needs_fetch;
+      return true;
+    });
+  };
+  if (!select_pairs()) {
+    if (pair_count < 2) return std::nullopt;
+    trial = selector;
+    trial.set_volume(request.volume);
+    trial.set_large_racks_preferred(true);
+    if (!select_pairs()) return std::nullopt;
+    trial.set_large_racks_preferred(false);
+  }
+  const int replica_count = count_reserved_replicas(request.volume);
+  std::uint64_t demand_bytes = purger_.get_recovery_demand();
+  // Placement requires room for the growth of a reserved standby, but on no particular disk.
+  for (const Growth& growth : plan) {
+    if (!is_new_pair(growth) && replica_count > 2)
       demand_bytes += growth.size_bytes - growth.previous_size_bytes;
   }
   if (!trial.keep_reserve(kRecoveryReserve, demand_bytes)) return std::nullopt;
-  // The plan cannot name the disk of a reserved standby, or of a member that fetches its origin.
-  // Placement could put those where another pair needs the room, so purges must allow any choice.
-  const int replica_count = count_reserved_replicas(request.volume);
-  const auto is_unbound = [&](const Growth& growth) {
-    return is_new_pair(growth) && (replica_count > 2 || growth.allowed_node_ids.empty());
-  };
-  const auto pair_count = std::ranges::count_if(plan, is_new_pair);
-  if (pair_count > 1 && std::ranges::any_of(plan, is_unbound)) {
+  // An earlier placement service would ignore the disks of a reserved standby and of a fetch. It
+  // could put those where another pair needs the room, so purges must allow any choice. That is
+  // also preferred for a fetch, because the plan ends with the call, and the fetch may outlast it.
+  const bool can_bind_layout = zone_.feature_level >= FeatureLevel::kLevel3;
+  if (pair_count > 1 && (std::ranges::any_of(plan, &Growth::needs_fetch) ||
+                         (replica_count > 2 && !can_bind_layout))) {
     const std::size_t selected_count = trial.get_selected_ids().size();
     const bool needs_purges = selected_count > selector.get_selected_ids().size();
     PurgeSelector extended = trial;
     if (extended.fit_any_layout(pair_count, replica_count) &&
         (needs_purges || extended.get_selected_ids().size() == selected_count)) {
       trial = std::move(extended);
-      for (Growth& growth : plan) growth.allowed_node_ids.clear();
-    } else if (needs_purges) {
+      for (Growth& growth : plan) growth.clear_layout();
+    } else if (needs_purges && !can_bind_layout) {
       return std::nullopt;
     }
+  }
+  for (Growth& growth : plan) {
+    if (growth.needs_fetch && !can_bind_layout) growth.clear_layout();
   }
   selector = std::move(trial);
   return plan;

@@ -25,7 +25,15 @@ class SpacePlanner {
     std::optional<pb::CloneOrigin> origin;  // Of a new pair that is not blank.
     // See PlaceVolume.
     std::vector<NodeId> allowed_node_ids;
+    std::vector<NodeId> allowed_standby_ids;
     std::uint64_t further_bytes = 0;
+    bool needs_fetch = false;  // A disk of `allowed_node_ids` has yet to fetch the origin.
+
+    void clear_layout() {
+      allowed_node_ids.clear();
+      allowed_standby_ids.clear();
+      needs_fetch = false;
+    }
   };
   using Plan = std::vector<Growth>;
   using PlanCallback = absl::AnyInvocable<void(Result<Plan>)>;

@@ -47,10 +47,12 @@ double round_benefit(double benefit) {
 
 Result<NodeIndex> StandbyPlanner::reserve_standby(PairId pair_id, std::uint64_t size_bytes,
                                                   const Node& primary, const Node& mirror,
-                                                  const Affinity& affinity, Time now) {
+                                                  const Affinity& affinity,
+                                                  absl::FunctionRef<bool(const Node&)> is_allowed,
+                                                  Time now) {
   const std::optional<NodeIndex> target =
       selector_.select_node(size_bytes, &primary, affinity, [&](const Node& node) {
-        return node.rack != mirror.rack ? std::optional(0.0) : std::nullopt;
+        return node.rack != mirror.rack && is_allowed(node) ? std::optional(0.0) : std::nullopt;
       });
   if (!target) {
     return make_error(StatusCode::kResourceExhausted,

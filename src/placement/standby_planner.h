@@ -34,7 +34,8 @@ class StandbyPlanner {
 
   // Holds the space of a new pair's reserved standby until the members have reported the pair.
   Result<NodeIndex> reserve_standby(PairId pair_id, std::uint64_t size_bytes, const Node& primary,
-                                    const Node& mirror, const Affinity& affinity, Time now);
+                                    const Node& mirror, const Affinity& affinity,
+                                    absl::FunctionRef<bool(const Node&)> is_allowed, Time now);
   // Reviews the pairs whose primary is on the node. Returns the number of items that it examined.
   std::size_t review_node(const Node& node, Time now);
   // Starts, keeps, moves or ends the standby of the pair that `node` has a replica of.

@@ -26,6 +26,12 @@ SpaceAccount::Growth make_growth(const pb::ReserveGrowth& request) {
   return {PairId(request.volume_id()), request.added_bytes(), request.size_bytes()};
 }
 
+// An empty list allows every node.
+bool is_node_allowed(const google::protobuf::RepeatedField<std::uint64_t>& allowed_ids,
+                     const Node& node) {
+  return allowed_ids.empty() || std::ranges::count(allowed_ids, std::uint64_t{node.id}) > 0;
+}
+
 }  // namespace
 
 Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& request, Time now) {
@@ -34,9 +40,7 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
       recent != recent_pairs_.end()) {
     const auto is_usable = [&](NodeIndex index) {
       const Node& node = zone_.get_node(index);
-      const auto& allowed_ids = request.allowed_node_ids();
-      return node.is_in_service() &&
-             (allowed_ids.empty() || std::ranges::count(allowed_ids, std::uint64_t{node.id}) > 0);
+      return node.is_in_service() && is_node_allowed(request.allowed_node_ids(), node);
     };
     if (std::ranges::all_of(recent->second.members, is_usable)) return recent->second.members;
   }
@@ -63,8 +67,12 @@ Result<VolumePlacer::Pair> VolumePlacer::place_volume(const pb::PlaceVolume& req
                  primary->id, mirror->id);
   std::optional<NodeIndex> reserved_standby;
   if (rules.has_reserved_standby()) {
-    BULKHEAD_ASSIGN_OR_RETURN(standby, standbys_.reserve_standby(pair_id, request.size_bytes(),
-                                                                 *primary, *mirror, affinity, now));
+    const auto is_allowed = [&](const Node& node) {
+      return is_node_allowed(request.allowed_standby_ids(), node);
+    };
+    BULKHEAD_ASSIGN_OR_RETURN(
+        standby, standbys_.reserve_standby(pair_id, request.size_bytes(), *primary, *mirror,
+                                           affinity, is_allowed, now));
     zone_.get_groups().expect_member(pair_id, rules, standby, pair[0], now, true);
     reserved_standby = standby;
   }
@@ -161,7 +169,10 @@ Result<pb::Placed> VolumePlacer::place_origin(const pb::PlaceVolume& request, Ti
   }
   const Affinity affinity(zone_, queue_, policy_, cut_id, rules);
   const auto get_load = [&](const Node& node) -> std::optional<double> {
-    if (holders.contains(node.index) || affinity.shares_server(node)) return std::nullopt;
+    if (holders.contains(node.index) || affinity.shares_server(node) ||
+        !is_node_allowed(request.allowed_node_ids(), node)) {
+      return std::nullopt;
+    }
     return holder_counts_by_server[node.server];
   };
   const auto first = selector_.select_node(size_bytes, nullptr, affinity, get_load);

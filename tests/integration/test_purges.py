@@ -350,12 +350,57 @@ def start_zone_with_one_empty_server(start_cluster):
     return cluster, api
 
 
-def test_segments_with_reserved_standbys_purge_only_if_any_layout_fits(start_cluster):
+def test_segments_with_reserved_standbys_purge_only_if_a_layout_fits(start_cluster):
     cluster, api = start_zone_with_one_empty_server(start_cluster)
-    # The refusal itself is a known issue. It must purge nothing.
-    assert api.send("POST", VOLUMES, {**RESERVED_VOLUME, "size_bytes": 192 * MIB}).status == 507
+    assert api.send("POST", VOLUMES, {**RESERVED_VOLUME, "size_bytes": 256 * MIB}).status == 507
     assert len(list_deleted_names(cluster)) == 3
     api.call("POST", VOLUMES, {**RESERVED_VOLUME, "size_bytes": 128 * MIB})
+
+
+def test_segments_with_reserved_standbys_purge_if_one_layout_fits(start_cluster):
+    _, api = start_zone_with_one_empty_server(start_cluster)
+    api.call("POST", VOLUMES, {**RESERVED_VOLUME, "size_bytes": 192 * MIB})
+
+
+def test_segments_fit_if_each_needs_the_server_with_the_least_free_space(start_cluster):
+    """After the purge, the first server has room for four segments, and three others for one."""
+    cluster = start_cluster(servers_per_zone=5, server_capacity="256MiB")
+    api = RetryingApi.load(cluster.config_path)
+    disable_optional_copies(cluster)
+    for index, pair in enumerate(itertools.combinations(SERVERS[1:], 2)):
+        with limit_placement(cluster, list(pair)):
+            cluster.create_volume(f"live-{index}", 66 * MIB)
+    with limit_placement(cluster, [SERVERS[0], "a-server-5"]):
+        cluster.create_volume("deleted", 200 * MIB)
+    cluster.cli.run("volume", "delete", "deleted")
+    with limit_placement(cluster, SERVERS):
+        time.sleep(REPORT_SECONDS)
+        api.call("POST", VOLUMES,
+                 {"name": "db", "size_bytes": 192 * MIB, "segment_size_bytes": 64 * MIB})
+
+
+def test_clone_with_segments_and_a_fetch_purges_if_one_layout_fits(start_cluster):
+    """The holders are full. Each segment needs the third server, and one of the other three."""
+    cluster = start_cluster(servers_per_zone=6, server_capacity="256MiB")
+    api = RetryingApi.load(cluster.config_path)
+    disable_optional_copies(cluster)
+    servers = [f"a-server-{number}" for number in range(1, 7)]
+    with limit_placement(cluster, servers[:2]):
+        source = api.call("POST", VOLUMES, {"name": "source", "size_bytes": 192 * MIB,
+                                            "segment_size_bytes": 64 * MIB})
+        cluster.create_volume("near", 8 * MIB)
+    for index, pair in enumerate(itertools.combinations(servers[3:], 2)):
+        with limit_placement(cluster, list(pair)):
+            cluster.create_volume(f"live-{index}", 66 * MIB)
+    for index, server in enumerate(servers[3:]):
+        with limit_placement(cluster, [servers[2], server]):
+            cluster.create_volume(f"deleted-{index}", 66 * MIB)
+    cluster.cli.run("snapshot", "create", "source@one")
+    for index in range(3):
+        cluster.cli.run("volume", "delete", f"deleted-{index}")
+    time.sleep(REPORT_SECONDS)
+    api.call("POST", VOLUMES, {"name": "clone", "size_bytes": 192 * MIB,
+                               "source": {"volume_id": source["id"], "snapshot": "one"}})
 
 
 @pytest.mark.parametrize("needs_fetch", [False, True])

@@ -41,6 +41,30 @@ class CloneFinisherTest : public SnapshotZoneTest {
   PendingReply reply_;
 };
 
+using ClonePlannerTest = SnapshotZoneTest;
+
+TEST_F(ClonePlannerTest, FetchToAServerWhoseSpaceIsTakenIsAbandoned) {
+  const VolumeId source_id = create_volume("v");
+  for (const std::uint64_t node_id : {1, 2}) hold_snapshot(node_id, source_id);
+  world_.run_for(2s);
+  // The holders are full, and nodes 3 and 4 are to fetch the snapshot.
+  placement_status_ = absl::ResourceExhaustedError("no space");
+  new_holder_ids_ = {NodeId(3), NodeId(4)};
+  const PendingReply reply = start_call(kCloneRequest, 60s);
+  world_.run_for(10s);
+  ASSERT_FALSE(reply->has_value());
+  new_holder_ids_.reset();
+  for (const NodeId id : {NodeId(3), NodeId(4)}) {
+    pb::NodeToController message;
+    *message.mutable_heartbeat()->mutable_mark() = get_node(id).mark;
+    message.mutable_heartbeat()->mutable_space()->set_unrecorded_bytes(kGiB);
+    get_node(id).send(message);
+  }
+  world_.run_for(10s);
+  ASSERT_TRUE(reply->has_value());
+  EXPECT_EQ(wait_for_reply(reply).status().code(), StatusCode::kResourceExhausted);
+}
+
 TEST_F(CloneFinisherTest, FailedCloneLeavesNoVolume) {
   start_clone(10s);
   make_replicas_unusable();

@@ -86,10 +86,10 @@ class ConcurrentRevertTest : public RevertTest {
     world_.run_for(2s);
   }
   VolumeId create_sized_volume(const std::string& name, std::uint64_t size_bytes) {
-    return VolumeId(
-        call_for_volume(fmt::format("create_volume {{name: '{}' size_bytes: {}}}", name, size_bytes))
-            .config()
-            .volume_id());
+    return VolumeId(call_for_volume(fmt::format("create_volume {{name: '{}' size_bytes: {}}}", name,
+                                                size_bytes))
+                        .config()
+                        .volume_id());
   }
   void refuse_attempt_until_purge() {
     for (const std::uint64_t node_id : {1, 2})

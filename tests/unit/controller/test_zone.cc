@@ -299,6 +299,12 @@ void ZoneTest::accept_placement_client(std::unique_ptr<Connection> connection) {
       client.send(reply);
       return;
     }
+    if (request.place_volume().has_new_holders() && new_holder_ids_) {
+      reply.mutable_placed()->set_primary_node_id(new_holder_ids_->front());
+      reply.mutable_placed()->set_mirror_node_id(new_holder_ids_->back());
+      client.send(reply);
+      return;
+    }
     *reply.mutable_error() = to_wire_error(placement_status_);
     const pb::PlaceVolume& place = request.place_volume();
     const bool is_odd_segment =

@@ -152,7 +152,8 @@ class ZoneTest : public testing::Test {
 
   // Placement answers with this error, or else with nodes 1 and 2; 3 and 4 for an odd segment.
   Status placement_status_;
-  pb::RecoveryStatus recovery_status_;  // The answer to GetRecoveryStatus.
+  std::optional<std::array<NodeId, 2>> new_holder_ids_;  // Overrides that for the fetch of a clone.
+  pb::RecoveryStatus recovery_status_;                   // The answer to GetRecoveryStatus.
   bool is_placement_silent_ = false;
   std::vector<pb::PlacementRequest> placement_requests_;
 
