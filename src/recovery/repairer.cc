@@ -114,6 +114,8 @@ void Repairer::confirm_bad_block(const BlockAddress& address, ReadResult content
     return finish_repair(address, true);
   } else {
     repair.lost_checksum = content.lost_checksums.front();
+    repair.is_own_fault =
+        repair.lost_checksum != 0 || list_inherited_blocks(store_, *replica, repair.range).empty();
   }
   mark_bad_block(store_, replicas_, *replica, offset);
   find_lost_content(store_, list_kept_images(store_, replicas_, id), repair.range,
@@ -276,7 +278,7 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
     // A complete candidate would never receive the block. A sealed replica asks again in the next
     // epoch.
     if (!block.needs_write() && !replica->is_sealed()) {
-      store_block(*replica, block.offset(), std::move(payload));
+      store_block(*replica, repair, std::move(payload));
       return finish_repair(address, true);
     }
     if (block.needs_write()) repair.exact_block = std::move(payload);
@@ -338,7 +340,7 @@ bool Repairer::try_offered_blocks(Replica& replica, Repair& repair) {
   const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, range.offset);
   const bool is_exact = !repair.exact_block.empty();
   if (!is_from_earlier_pair(replica, origin)) {
-    if (is_exact) store_block(replica, range.offset, std::move(repair.exact_block));
+    if (is_exact) store_block(replica, repair, std::move(repair.exact_block));
     return is_exact;
   }
   const bool is_unread = repair.peer_marked_epoch == replica.get_epoch() &&
@@ -348,7 +350,7 @@ bool Repairer::try_offered_blocks(Replica& replica, Repair& repair) {
       !replicator_.get_space().can_write(replica, range)) {
     return false;
   }
-  ++repaired_count_;
+  count_repair(repair);
   spdlog::warn("volume {}: repaired the block at offset {} with a write",
                format_volume_id(replica.get_id()), range.offset);
   replicator_.submit_write(replica, range,
@@ -391,9 +393,15 @@ void Repairer::apply_update(const pb::ConfigUpdate& update) {
   }
 }
 
-void Repairer::store_block(Replica& replica, std::uint64_t offset, Buffer data) {
-  const PairId id = replica.get_id();
+void Repairer::count_repair(const Repair& repair) {
   ++repaired_count_;
+  if (repair.is_own_fault) ++own_repaired_count_;
+}
+
+void Repairer::store_block(Replica& replica, const Repair& repair, Buffer data) {
+  const PairId id = replica.get_id();
+  const std::uint64_t offset = repair.range.offset;
+  count_repair(repair);
   spdlog::warn("volume {}: repaired the block at offset {}", format_volume_id(id), offset);
   replicas_.replace_bad_block(replica, offset, {.data = std::move(data)},
                               store_.get_chunk_version(id, offset / kChunkSize));

@@ -45,6 +45,8 @@ class Repairer {
 
   [[nodiscard]] std::size_t get_pending_count() const { return repairs_.size(); }
   [[nodiscard]] std::uint64_t get_repaired_count() const { return repaired_count_; }
+  // The repairs without those of blocks that another member's disk has lost.
+  [[nodiscard]] std::uint64_t get_own_repaired_count() const { return own_repaired_count_; }
   [[nodiscard]] std::uint64_t get_lost_count() const { return lost_count_; }
 
  private:
@@ -80,6 +82,7 @@ class Repairer {
     bool reports_loss = false;
     bool is_bad_on_former_member = false;
     bool is_missing_on_peer = false;
+    bool is_own_fault = false;        // The block is unreadable, and no error marker from a copy.
     std::uint32_t lost_checksum = 0;  // See ReadResult.
     // The controller's last answer. See pb::FormerMembers.
     std::optional<std::vector<NodeId>> former_member_ids;
@@ -113,7 +116,8 @@ class Repairer {
   bool check_last_copy_timeout(PairId id, const Repair& repair);
   // Returns whether it has stored the block.
   bool try_offered_blocks(Replica& replica, Repair& repair);
-  void store_block(Replica& replica, std::uint64_t offset, Buffer data);
+  void store_block(Replica& replica, const Repair& repair, Buffer data);
+  void count_repair(const Repair& repair);
   void pass_substitute(Replica& replica, Repair& repair, Buffer data);
   void handle_missing_block(Replica& replica, Repair& repair, const Request& request,
                             pb::FetchedBlock::Outcome outcome);
@@ -136,6 +140,7 @@ class Repairer {
   BlockAddress last_requested_address_;
   std::size_t attempt_count_ = 0;
   std::uint64_t repaired_count_ = 0;
+  std::uint64_t own_repaired_count_ = 0;
   std::uint64_t lost_count_ = 0;
   Timer request_timer_;
 };

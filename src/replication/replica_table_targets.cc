@@ -265,7 +265,7 @@ void ReplicaTable::discard_set_aside_copy(PairId id) {
 
 void ReplicaTable::purge_set_aside_copies(PairId id) {
   while (const SetAsideCopies::Copy* copy = set_aside_copies_.find_copy(id)) {
-    record_purged_copy(id, copy->last_sequence);
+    if (copy->has_own_writes()) record_purged_copy(id, copy->last_sequence);
     set_aside_copies_.delete_copy(id);
     notify_change(id);
     schedule_allocations();

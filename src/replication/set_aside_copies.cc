@@ -108,7 +108,7 @@ bool SetAsideCopies::have_both_members_released(PairId id) const {
 bool SetAsideCopies::delete_block_copies(PairId id) {
   const std::size_t old_count = copies_.size();
   for (auto [entry, last] = copies_.equal_range(id); entry != last;) {
-    if (entry->second.last_sequence != 0) {
+    if (entry->second.has_own_writes()) {
       ++entry;
       continue;
     }

@@ -21,8 +21,13 @@ class SetAsideCopies {
     pb::VolumeConfig latest_config;    // Only in memory. It names the members that may need blocks.
     std::set<NodeId> releasing_ids{};  // The members of that epoch that last needed none.
 
-    [[nodiscard]] bool has_other_history() const {
-      return record.history().history_id() != record.config().history_id();
+    // Otherwise it is kept only for blocks that a member may lack.
+    [[nodiscard]] bool has_own_writes() const { return last_sequence != 0; }
+    [[nodiscard]] Disposal get_disposal() const {
+      if (!has_own_writes()) return Disposal::kKeepMissingBlocks;
+      return record.history().history_id() != record.config().history_id()
+                 ? Disposal::kKeepOtherHistory
+                 : Disposal::kKeepLaterWrites;
     }
   };
   // By the id of their pair.

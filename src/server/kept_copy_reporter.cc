@@ -7,11 +7,8 @@
 namespace bulkhead {
 namespace {
 
-pb::KeptCopy::Reason derive_reason(const Replica& replica) {
-  if (replica.is_member()) return pb::KeptCopy::UNTRUSTED_MEMBER;
-  if (!replica.is_former_member() || replica.get_record().is_partial())
-    return pb::KeptCopy::SNAPSHOTS_ONLY;
-  switch (replica.decide_release()) {
+pb::KeptCopy::Reason convert_to_reason(Disposal disposal) {
+  switch (disposal) {
     case Disposal::kKeepMissingBlocks:
       return pb::KeptCopy::MISSING_BLOCKS;
     case Disposal::kKeepLaterWrites:
@@ -21,6 +18,13 @@ pb::KeptCopy::Reason derive_reason(const Replica& replica) {
     default:
       return pb::KeptCopy::UNCONFIRMED;
   }
+}
+
+pb::KeptCopy::Reason derive_reason(const Replica& replica) {
+  if (replica.is_member()) return pb::KeptCopy::UNTRUSTED_MEMBER;
+  if (!replica.is_former_member() || replica.get_record().is_partial())
+    return pb::KeptCopy::SNAPSHOTS_ONLY;
+  return convert_to_reason(replica.decide_release());
 }
 
 pb::KeptCopy describe_copy(const pb::ReplicaRecord& record, bool is_member, Sequence last_sequence,
@@ -37,9 +41,8 @@ pb::KeptCopy describe_copy(const pb::ReplicaRecord& record, bool is_member, Sequ
 }
 
 pb::KeptCopy describe_set_aside_copy(const SetAsideCopies::Copy& set_aside) {
-  pb::KeptCopy copy = describe_copy(
-      set_aside.record, /*is_member=*/false, set_aside.last_sequence,
-      set_aside.has_other_history() ? pb::KeptCopy::OTHER_HISTORY : pb::KeptCopy::LATER_WRITES);
+  pb::KeptCopy copy = describe_copy(set_aside.record, /*is_member=*/false, set_aside.last_sequence,
+                                    convert_to_reason(set_aside.get_disposal()));
   copy.set_size_bytes(set_aside.record.config().size_bytes());
   copy.set_is_set_aside(true);
   return copy;

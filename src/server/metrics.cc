@@ -12,8 +12,7 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
   Time first_degraded_at = now;
   Time first_writer_arrival = now;
   for (const auto& [id, copy] : node.get_replicas().get_set_aside_copies().get_copies()) {
-    ++kept_counts[copy.has_other_history() ? Disposal::kKeepOtherHistory
-                                           : Disposal::kKeepLaterWrites];
+    ++kept_counts[copy.get_disposal()];
   }
   for (const auto& [id, replica] : node.get_replicas().get_replicas()) {
     if (replica.is_cached()) continue;
@@ -77,8 +76,9 @@ void collect_request_metrics(const RequestStatistics& statistics, const char* op
 }
 
 void collect_repair_metrics(const Repairer& repairer, MetricSet& metrics) {
-  metrics.add_counter("server_repaired_blocks_total", "Bad blocks replaced with another replica's.",
-                      repairer.get_repaired_count());
+  metrics.add_counter("server_repaired_blocks_total",
+                      "Blocks that this disk has lost, replaced with another replica's.",
+                      repairer.get_own_repaired_count());
   metrics.add_counter("server_lost_blocks_total", "Repairs that found both replicas' blocks bad.",
                       repairer.get_lost_count());
   metrics.add_gauge("server_pending_repairs", "Bad blocks that wait for the peer.",

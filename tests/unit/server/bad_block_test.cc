@@ -1,8 +1,11 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/injected_bug.h"
 #include "recovery/bad_blocks.h"
+#include "server/kept_copy_reporter.h"
+#include "server/metrics.h"
 #include "tests/unit/server/scripted_zone.h"
 
 namespace bulkhead {
@@ -16,6 +19,9 @@ class BadBlockTest : public testing::Test, public ScriptedZone {
   static constexpr ByteRange kFirstBlock{0, kBlockSize};
   static constexpr ByteRange kSecondBlock{kBlockSize, kBlockSize};
   static constexpr std::uint64_t kBlockCount = kVolumeSize / kBlockSize;
+
+  explicit BadBlockTest(FeatureLevel feature_level = FeatureLevel::kLevel1)
+      : ScriptedZone({.feature_level = feature_level}) {}
 
   void TearDown() override { set_injected_bugs(""); }
 
@@ -57,6 +63,12 @@ class BadBlockTest : public testing::Test, public ScriptedZone {
     return world.run_until([&] { return is_readable.has_value(); }) && *is_readable;
   }
 
+  std::string format_metrics(std::size_t index) {
+    MetricSet metrics;
+    collect_shard_metrics(*servers.at(index).shard, servers.at(index).process->get_time(), metrics);
+    return metrics.format_text();
+  }
+
   AttachedVolume& volume_ = open_client();
 };
 
@@ -81,6 +93,14 @@ TEST_F(InheritedBadBlockTest, BothMembersAreRepairedBeforeTheRelease) {
   EXPECT_EQ(read_value(volume_, kAllBlocks), 'a');
 }
 
+TEST_F(InheritedBadBlockTest, RepairsCountOnlyForTheDiskThatLostTheBlocks) {
+  start_server(1);
+  ASSERT_TRUE(wait_for_release(1));
+  EXPECT_THAT(format_metrics(0),
+              testing::HasSubstr(fmt::format("server_repaired_blocks_total {}\n", kBlockCount)));
+  EXPECT_THAT(format_metrics(2), testing::HasSubstr("server_repaired_blocks_total 0\n"));
+}
+
 TEST_F(InheritedBadBlockTest, FormerMemberIsKeptWhileAMemberWithMarksIsAway) {
   kill_server(2);
   start_server(1);
@@ -90,6 +110,40 @@ TEST_F(InheritedBadBlockTest, FormerMemberIsKeptWhileAMemberWithMarksIsAway) {
   start_server(2);
   ASSERT_TRUE(wait_for_release(1));
   EXPECT_EQ(find_replica(2)->get_bad_block_count(), 0);
+}
+
+class SetAsideBlockTest : public BadBlockTest {
+ protected:
+  SetAsideBlockTest() : BadBlockTest(FeatureLevel::kLevel3) {}
+};
+
+TEST_F(SetAsideBlockTest, ReportsNoLaterWrites) {
+  write_cold_blocks(kFirstBlock, 'a');
+  ASSERT_TRUE(wait_for_standby());
+  servers[0].grants.clear_copies();
+  world.run_for(2s);
+  // After this restart, neither a version nor a checksum identifies the first block on node 2.
+  write_cold_blocks(kSecondBlock, 'b');
+  kill_server(0);
+  start_server(0);
+  world.run_for(2s);
+  kill_server(1);
+  get_store(0).repair_blocks(kVolumeId, 0, {Buffer::allocate_zeroed(kBlockSize), {0}});
+  world.run_for(2s);
+  remirror_to(2);
+  ReplicaTable& replicas = servers[2].shard->get_node()->get_replicas();
+  KeptCopyReporter reporter(replicas);
+  ASSERT_TRUE(reporter.update_replica(kVolumeId));
+  pb::Heartbeat heartbeat;
+  reporter.fill_heartbeat(heartbeat);
+  ASSERT_TRUE(heartbeat.kept_copies(0).is_set_aside());
+  EXPECT_EQ(heartbeat.kept_copies(0).reason(), pb::KeptCopy::MISSING_BLOCKS);
+  EXPECT_THAT(format_metrics(2), testing::HasSubstr("kept_copies{reason=\"missing_blocks\"} 1\n"));
+  EXPECT_THAT(format_metrics(2), testing::HasSubstr("kept_copies{reason=\"later_writes\"} 0\n"));
+  config.set_is_deleted(true);
+  commit_epoch(0, 2, {0, 2});
+  ASSERT_TRUE(world.run_until([&] { return replicas.compute_reserved_bytes() == 0; }, 60s));
+  EXPECT_EQ(replicas.get_purged_copy_count(), 0);
 }
 
 // Node 1 has repaired node 0, and is the target of its copy while node 2 is away unrepaired.
