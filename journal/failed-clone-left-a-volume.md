@@ -12,6 +12,9 @@ A rebuild of etcd at first cleared the state, because the backup may precede the
 
 The simulator then found that a repeated create was told that its volume had been created and deleted. It now gets the cause of the failure.
 
+**Still open.** This is an argument, and nothing was built for it. The create of a clone may have failed, or it may have succeeded and its servers have returned with older disks, or below level 3 have stored no outcome.
+The reports are then the same, as in `FailedCloneIsExpectedToRemainIfAMemberHasRestartedToo` and `CreatedCloneIsKeptIfOldDisksShowItAsUnfinished`. A purge would delete a created volume in the second case, which is worse than leaving an unusable one in the first.
+
 **Cost.** One more write to etcd for each clone. Below level 3, and after a rebuild during the create in which a member had restarted or was lost, the volume stays and the error says to delete it.
 
 **Tests.** `CloneFinisherTest`. The simulator's tenant no longer deletes a failed clone.
