@@ -490,8 +490,10 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
   } else if (request.change_snapshot().action() == pb::ChangeSnapshot::DELETE) {
     // Until a segment's members have heard of a deletion, they serve the snapshot.
     configs_.fence_segments(id, [this, call, id] {
-      wait_until_stored(call, id, "deletion of a snapshot",
-                        [this, call] { reply_with_snapshots(call); });
+      wait_until_stored(call, id, "deletion of a snapshot", [this, call, id] {
+        const Status status = check_summary_is_stored(zone_, id);
+        status.ok() ? reply_with_snapshots(call) : call->send_reply(status);
+      });
     });
   } else if (request.has_change_snapshot()) {
     if (has_committed) snapshots_.permit_refusal(request, id);

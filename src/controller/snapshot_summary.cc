@@ -2,6 +2,7 @@
 
 #include "controller/rebuild_rules.h"
 #include "controller/snapshot_rules.h"
+#include "protocol/error.h"
 #include "protocol/segment_layout.h"
 
 namespace bulkhead {
@@ -56,6 +57,21 @@ void fill_stored_config(const ZoneState& zone, const pb::VolumeRecord& record,
       config.ByteSizeLong() - config.attributes().labels().ByteSizeLong() > kMaxLevel2ConfigSize) {
     config.clear_snapshot_summary();
   }
+}
+
+Status check_summary_is_stored(const ZoneState& zone, VolumeId id) {
+  const pb::VolumeRecord* volume = zone.volumes.find(id);
+  if (volume == nullptr || volume->is_deleted() || !volume->has_snapshots()) return {};
+  pb::VolumeConfig config;
+  fill_stored_config(zone, *volume, config);
+  if (config.has_snapshot_summary()) return {};
+  return add_reason(
+      make_error(StatusCode::kUnavailable,
+                 "the deletion of a snapshot of volume {} is recorded, and could be lost with "
+                 "etcd, because the volume's config exceeds the {} bytes that a server of feature "
+                 "level 2 stores: finish the zone's upgrade",
+                 volume->name(), kMaxLevel2ConfigSize),
+      pb::Error::OPERATION_PENDING);
 }
 
 void mark_snapshot_deleted(pb::SnapshotSummary& summary, std::uint64_t id) {

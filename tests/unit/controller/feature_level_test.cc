@@ -154,7 +154,28 @@ TEST_F(SummaryUpgradeTest, RiseOfTheLevelAddsTheSummaryToAnUnchangedConfig) {
   EXPECT_TRUE(get_member_config().has_snapshot_summary());
 }
 
-// A known issue.
+TEST_F(SummaryUpgradeTest, DeletionIsPendingUntilTheConfigCanHoldTheSummary) {
+  constexpr char kDelete[] =
+      "idempotency_key: 'k' volume {name: 'v'} change_snapshot {action: DELETE name: 's'}";
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  ZoneState& zone = const_cast<ZoneState&>(get_leader().controller.get_term()->get_zone());
+  zone.nodes.get_node(NodeId(2)).record.mutable_description()->mutable_member()->set_address(
+      std::string(3200, 'x'));
+  const Status status = call(kDelete).status();
+  EXPECT_EQ(get_reason(status), pb::Error::OPERATION_PENDING);
+  EXPECT_THAT(get_message(status), HasSubstr("finish the zone's upgrade"));
+
+  sim::Process placement(world_, {Role::kPlacement, "a", "p"});
+  sim::SimEtcd placement_etcd(placement, etcd_);
+  const FeatureLevelMonitor monitor(
+      placement, placement_etcd, std::string(kPlacementSupportPrefix) + "p", [](FeatureLevel) {});
+  world_.run_for(10s);
+  ASSERT_EQ(get_code(kDelete), StatusCode::kOk);
+  lose_etcd(backup);
+  EXPECT_TRUE(get_record(id_).snapshots().entries().empty());
+}
+
+// A known issue: a config that grows after a deletion has succeeded.
 TEST_F(SummaryUpgradeTest, LargeConfigIsExpectedToLackTheSummaryAtLevel2) {
   pb::VolumeRecord record = get_record(id_);
   for (std::uint64_t index = 0; index < 400; ++index)
