@@ -115,6 +115,13 @@ void SnapshotChannel::send_requests(Route& route) {
     return pool.return_connection(attachment_.zone, route.connected_member.address(),
                                   std::move(route.connection));
   }
+  // Requests are assigned to a route by its member in the config, which may have changed.
+  if (route.connection != nullptr &&
+      route.connected_member.node_id() != get_member(route).node_id()) {
+    route.connection.reset();
+    route.reply_timer.stop();
+    route.unsent_ids.merge(route.sent_ids);
+  }
   if (route.connection == nullptr) {
     route.connected_member = get_member(route);
     route.connection = pool.take_connection(attachment_.zone, route.connected_member.address());
