@@ -98,6 +98,24 @@ def test_destination_reads_from_an_idle_old_source_that_followed_a_new_agent(sta
     check_promise(poll_command(destination, cookie, 6), "no reply within 6 s")
 
 
+@mark_known_issue("An agent of 0.3.0 opens no session to a segment that it has not used")
+def test_destination_reads_a_segment_that_an_old_source_has_not_used(start_cluster):
+    cluster = start_cluster(agents=2)
+    cluster.stop_processes("agent-1")
+    PreviousCli(cluster.config_path).run("dev", "start", "--dir", cluster.directory, "agent-1")
+    cluster.cli.run("volume", "create", "data", "--zone", "a", "--size", "8MiB",
+                    "--segment-size", "4MiB")
+    source = connect_nbd(cluster.attach_volume("data"))
+    write_range(source, b"initial")
+    destination = attach_destination(cluster)
+    assert read_range(destination, 7) == b"initial"
+    cookie = destination.aio_pread(nbd.Buffer(7), 4 << 20)
+    is_complete = poll_command(destination, cookie, 12)
+    cluster.restart_processes("agent-1")  # The documented remedy: it upgrades the agent.
+    assert is_complete or poll_command(destination, cookie, 60)
+    check_promise(is_complete, "no reply within 12 s")
+
+
 @mark_known_issue("An agent of an earlier release cannot be told to send a write again")
 def test_waiting_writes_of_an_old_agent_keep_a_shard_within_its_memory_bound(start_cluster):
     cluster = start_cluster(servers_per_zone=2, server_capacity="512MiB", shards=1)

@@ -1,5 +1,6 @@
 #include "nbd/server_connection.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -103,6 +104,29 @@ TEST_F(ServerConnectionTest, StructuredRepliesCarryDataExtentsAndErrors) {
   EXPECT_EQ(
       exchange(encode_request(Command::kRead, 0, 1)),
       encode_chunk(ChunkType::kError, encode_integers(ErrorCode::kIo, std::uint16_t{3}) + "bad"));
+}
+
+TEST(FullPoolConnectionTest, StalledWriteIsExpectedToHoldUpALargeWrite) {
+  FakeServer fake;
+  MemoryAccount stalled_account(fake.pool);
+  const MemoryReservation stalled_memory =
+      stalled_account.grant(MemoryPool::kCapacity + MemoryAccount::kGuaranteedSize);
+  fake.volume.content.resize(8 * kMiB);
+  fake.stream->deliver(encode_handshake(false));
+  fake.stream->take_output();
+  fake.stream->deliver(encode_request(Command::kWrite, 0, 3) + "old");
+  const auto stalled_requests = std::exchange(fake.volume.pending, {});
+  ASSERT_EQ(stalled_requests.size(), 1);
+  fake.stream->deliver(encode_request(Command::kWrite, kMiB, 6 * kMiB) +
+                       std::string(6 * kMiB, 'x'));
+  std::string output;
+  for (int turn = 0; turn < 20; ++turn) {
+    fake.run_timers();
+    fake.stream->deliver();
+    fake.volume.complete_requests();
+    output += fake.stream->take_output();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, encode_simple_reply(ErrorCode::kNone)), "output");
 }
 
 TEST_F(ServerConnectionTest, LargeReadHasOneReplyWithAllItsPiecesOrAnError) {
