@@ -14,6 +14,8 @@ the command line also sends the member epoch, so that a late retry selects no co
 **A gap in that fix.** A second tester repeated a discard after the server's report. A partial former member and the copy that it had set aside had the same sequence number, 0, and the same epoch, so
 both were deleted. The selector now also says whether the copy is set aside.
 
+A [repetition by the operator](repeated-discard-command-selected-the-next-copy.md) needed a further fix.
+
 **Tests.** `KeptCopiesTest.LateRepetitionOfADiscardDoesNotSelectACopyThatIsSetAside`, `LastResortTargetTest.RepeatedDiscardOfAFormerMemberLeavesTheCopyThatIsSetAside`, `KeptCopiesTest.RepeatedDiscardLeavesTheOlderCopy` and
 `KeptCopiesTest.DiscardFailsIfAnotherCopyHasHiddenTheSelectedOne`.
 

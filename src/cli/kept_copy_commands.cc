@@ -21,8 +21,15 @@ std::string format_copy_options(const json& copy) {
                      format_field(copy, "last_sequence"));
 }
 
-// The kept copy of --segment on the server --from. Each of its shards may have one.
-Result<json> select_copy(const CliSession& session, const json& document) {
+bool is_set_aside(const json& copy) { return copy.value("is_set_aside", false); }
+
+std::string format_discard_options(const json& copy) {
+  return (is_set_aside(copy) ? "--set-aside " : "") + format_copy_options(copy);
+}
+
+// The kept copy of --segment on the server --from. Each of its shards may have one. Among those
+// that match the options, it selects by `prefers_set_aside`.
+Result<json> select_copy(const CliSession& session, const json& document, bool prefers_set_aside) {
   const std::string server = session.arguments.get_text("--from");
   int segment_index = 0;
   std::set<int> listed_segments;
@@ -54,7 +61,8 @@ Result<json> select_copy(const CliSession& session, const json& document) {
         StatusCode::kFailedPrecondition, "server {:?} keeps {} copies of {}\nSelect one with {}.",
         server, copies.size(), session.arguments.get_text("NAME"), fmt::join(options, " or "));
   }
-  if (!copies.empty()) return copies.front();
+  const auto preferred = std::ranges::find(copies, prefers_set_aside, is_set_aside);
+  if (!copies.empty()) return preferred != copies.end() ? *preferred : copies.front();
   return make_error(StatusCode::kNotFound,
                     "server {:?} has reported no kept copy of {}{}\nStart the server. `bulkhead "
                     "volume explain` lists the copies, and their --segment if there is one.",
@@ -76,13 +84,14 @@ json make_selector(const CliSession& session, const json& document, const json& 
   // An API of 0.3.0, which lists no hidden_copy_count, rejects member_epoch.
   const bool can_omit_epoch = !copy.contains("hidden_copy_count") &&
                               std::ranges::count_if(document.at("kept_copies"), is_selected) == 1;
-  // A retry must not select a hidden copy with the same last_sequence.
-  if ((session.arguments.has("--epoch") && !can_omit_epoch) ||
-      copy.value("hidden_copy_count", 0) > 0) {
+  // A retry must not select another copy with the same last_sequence.
+  const bool has_set_aside_copies =
+      std::ranges::any_of(document.at("kept_copies"), [](const json& other) {
+        return is_set_aside(other) || other.value("hidden_copy_count", 0) > 0;
+      });
+  if ((session.arguments.has("--epoch") && !can_omit_epoch) || has_set_aside_copies)
     selector["member_epoch"] = copy.at("member_epoch");
-  }
-  if (copy.value("hidden_copy_count", 0) > 0)
-    selector["is_set_aside"] = copy.value("is_set_aside", false);
+  if (has_set_aside_copies) selector["is_set_aside"] = is_set_aside(copy);
   return selector;
 }
 
@@ -105,7 +114,7 @@ std::string describe_promotion_loss(const json& explanation, const json& copy) {
 Status promote_copy(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kRefuse));
   BULKHEAD_ASSIGN_OR_RETURN(explanation, session.api.call({"GET", target + "/explanation"}));
-  BULKHEAD_ASSIGN_OR_RETURN(copy, select_copy(session, explanation));
+  BULKHEAD_ASSIGN_OR_RETURN(copy, select_copy(session, explanation, /*prefers_set_aside=*/false));
   const std::string loss = describe_promotion_loss(explanation, copy);
   if (!session.arguments.has("--accept-data-loss")) {
     return make_error(StatusCode::kFailedPrecondition,
@@ -123,20 +132,43 @@ Status promote_copy(const CliSession& session) {
                                   get_qualified_name(volume), format_field(copy, "server"), loss));
 }
 
+// A discard reveals the next copy that the server has set aside, which the same command line must
+// not select.
+Status check_set_aside_options(const Arguments& arguments, const json& copy) {
+  if (arguments.has("--set-aside") && !is_set_aside(copy)) {
+    return make_error(StatusCode::kNotFound,
+                      "server {:?} has reported no kept copy of {} that is set aside and matches "
+                      "the options\n`bulkhead volume explain` lists the copies.",
+                      arguments.get_text("--from"), arguments.get_text("NAME"));
+  }
+  if (!is_set_aside(copy) || !arguments.has("--accept-data-loss") ||
+      (arguments.has("--set-aside") && arguments.has("--epoch") &&
+       arguments.has("--last-sequence"))) {
+    return {};
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "server {:?} lists a copy of {} that it has set aside\nIf this command has "
+                    "run before, it is another copy: save it with `bulkhead volume export` "
+                    "first. To discard it, select it with {}.",
+                    arguments.get_text("--from"), arguments.get_text("NAME"),
+                    format_discard_options(copy));
+}
+
 // The volume may have no record, and then has no explanation.
 Status discard_copy(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kRefuse));
   BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", target + "/kept-copies"}));
-  BULKHEAD_ASSIGN_OR_RETURN(copy, select_copy(session, list));
+  BULKHEAD_ASSIGN_OR_RETURN(copy, select_copy(session, list, session.arguments.has("--set-aside")));
+  BULKHEAD_RETURN_IF_ERROR(check_set_aside_options(session.arguments, copy));
   if (!session.arguments.has("--accept-data-loss")) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the copy on {} {}\nIf `bulkhead volume export` with {}{} has saved it, or "
-                      "it is not needed, repeat this with --accept-data-loss.",
+                      "it is not needed, repeat this with those options and --accept-data-loss.",
                       format_field(copy, "server"), describe_kept_copy(copy),
                       session.arguments.has("--segment")
                           ? fmt::format("--segment {} ", format_field(copy, "segment"))
                           : "",
-                      format_copy_options(copy));
+                      format_discard_options(copy));
   }
   BULKHEAD_RETURN_IF_ERROR(
       session.api.call({"POST", target + "/discard-copy", make_selector(session, list, copy)})
@@ -157,6 +189,9 @@ CommandList list_kept_copy_commands() {
       {"--epoch", kOptional, "NUMBER", "Of the copy, if the server keeps several"},
       {"--last-sequence", kOptional, "NUMBER", "Of the copy, if the server keeps several"},
       {"--accept-data-loss", kFlag, "", "Without it, only say what would be lost"}};
+  std::vector<Parameter> discard_parameters = parameters;
+  discard_parameters.push_back({"--set-aside", kFlag, "",
+                                "Required for a set-aside copy, with --epoch and --last-sequence"});
   return {
       make_api_command(
           {"volume promote", "Continue a volume that has lost both replicas from a kept copy",
@@ -164,7 +199,7 @@ CommandList list_kept_copy_commands() {
           promote_copy),
       make_api_command(
           {"volume discard-copy", "Delete a copy that a former member has kept",
-           "volume discard-copy a/db --from a-server-2 --accept-data-loss", parameters},
+           "volume discard-copy a/db --from a-server-2 --accept-data-loss", discard_parameters},
           discard_copy),
   };
 }

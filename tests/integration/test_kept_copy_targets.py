@@ -120,7 +120,7 @@ def test_copy_of_another_history_is_set_aside_for_a_re_mirror(start_cluster, tmp
 
     cluster.start_processes(target)
     discard = ("volume", "discard-copy", "a/db", "--from", target, "--accept-data-loss",
-               *options.split())
+               "--set-aside", *options.split())
     wait_until(lambda: cluster.cli.try_run(*discard).returncode == 0, "the copy is discarded", 60)
     assert target not in list_kept_copies(cluster)
     assert read_range(handle, 2 * BLOCK_SIZE) == OLD_BLOCK + NEW_BLOCK
@@ -213,6 +213,24 @@ def test_one_of_several_copies_on_a_server_must_be_selected(shared_cluster, tmp_
             assert selectors.pop() == {
                 "server": "s", "segment": 1, "member_epoch": 5, "last_sequence": 9,
                 "is_set_aside": False}
+
+        # The command that has discarded a former member finds the copy that it hid.
+        copies[:] = [{**copies[0], "is_set_aside": True}]
+        command = ("volume", "discard-copy", volume["id"], "--from", "s", "--accept-data-loss")
+        numbers = ("--epoch", 5, "--last-sequence", 9)
+        for options in ((), numbers, ("--set-aside",), ("--set-aside", *numbers[:2]),
+                        ("--set-aside", *numbers[2:])):
+            assert "--set-aside --epoch 5 --last-sequence 9" in cli.run_failing(*command, *options)
+        assert "--set-aside --epoch 5 --last-sequence 9" in cli.run_failing(*command[:-1])
+        assert not selectors
+        copies[0]["hidden_copy_count"] = 0
+        cli.run(*command, "--set-aside", *numbers)
+        assert selectors.pop() == {"server": "s", "segment": 0, "member_epoch": 5,
+                                   "last_sequence": 9, "is_set_aside": True}
+        for other in ({"member_epoch": 3}, {"is_set_aside": False}):
+            copies[:] = [{**copies[0], "member_epoch": 5, **other}]
+            assert "no kept copy" in cli.run_failing(*command, "--set-aside", *numbers)
+        assert not selectors
         listener.shutdown()
 
 

@@ -234,6 +234,27 @@ TEST_F(KeptCopiesTest, RepeatedDiscardLeavesTheOlderCopy) {
   EXPECT_EQ(node.kept_copies[id_].last_sequence(), 2);
 }
 
+TEST_F(KeptCopiesTest, RepeatedDiscardLeavesASetAsideCopyThatDiffersOnlyInItsEpoch) {
+  FakeNode& node = get_node(NodeId(3));
+  node.kept_copies[id_].set_is_set_aside(true);
+  node.kept_copies[id_].set_member_epoch(2);
+  keep_copy(NodeId(3), id_, 0);
+  node.older_copies = node.kept_copies;
+  node.kept_copies[id_].set_member_epoch(4);
+  world_.run_for(1s);
+  const std::string discard =
+      "is_operator: true volume {name: 'v'} "
+      "discard_copy {server_name: 'server-3' member_epoch: 4 is_set_aside: true}";
+  node.process.pause();
+  start_call(discard);
+  world_.run_for(50ms);
+  world_.schedule(50ms, [&node] { node.process.resume(); });
+  EXPECT_EQ(get_code(discard), StatusCode::kOk);
+  world_.run_for(1s);
+  ASSERT_TRUE(node.kept_copies.contains(id_));
+  EXPECT_EQ(node.kept_copies[id_].member_epoch(), 2);
+}
+
 TEST_F(KeptCopiesTest, LateRepetitionOfADiscardDoesNotSelectACopyThatIsSetAside) {
   get_node(NodeId(3)).kept_copies[id_].set_is_set_aside(true);
   keep_copy(NodeId(3), id_, 7);
