@@ -1,5 +1,8 @@
 #include "controller/snapshot_health.h"
 
+#include "controller/zone_views.h"
+#include "protocol/segment_layout.h"
+
 namespace bulkhead {
 namespace {
 
@@ -8,6 +11,16 @@ constexpr std::size_t kMaxLastSnapshotVolumeCount = 1000;
 bool is_node_up(const ZoneState& zone, NodeId id) {
   const NodeState* node = zone.nodes.find(id);
   return node != nullptr && node->is_up();
+}
+
+bool has_unavailable_pair(const ZoneState& zone, VolumeId id) {
+  const pb::VolumeRecord& volume = *zone.volumes.find(id);
+  const std::uint64_t pair_count = volume.has_layout() ? count_segments(volume.layout()) : 1;
+  for (std::uint64_t index = 0; index < pair_count; ++index) {
+    const pb::VolumeRecord* pair = zone.volumes.find(id + index);
+    if (pair == nullptr || is_volume_unavailable(zone, *pair)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -23,9 +36,15 @@ SnapshotHealth summarize_snapshot_health(const ZoneState& zone) {
     for (const NodeId node_id : pair.supplier_ids)
       health.supplied_volume_ids.try_emplace(node_id, volume_id);
   }
+  const bool has_down_node = std::ranges::any_of(zone.nodes.get_nodes(), [&](const auto& entry) {
+    return !entry.second.is_up() && zone.nodes.is_in_service(entry.first);
+  });
   for (const auto& [time, id] : zone.volumes.get_soft_deleted_volumes()) {
     health.degraded_volume_ids.erase(id);
-    health.unavailable_volume_ids.erase(id);
+    if (health.unavailable_volume_ids.erase(id) > 0 ||
+        (has_down_node && has_unavailable_pair(zone, id))) {
+      health.unavailable_deleted_volume_ids.insert(id);
+    }
   }
   for (const VolumeId id : health.unavailable_volume_ids) health.degraded_volume_ids.erase(id);
   return health;

@@ -379,6 +379,12 @@ std::string explain_retention(const ZoneState& zone, const NodeState& node,
         "delete that snapshot",
         format_volume_id(*snapshots.unavailable_volume_ids.begin()));
   }
+  if (!node.is_up() && !snapshots.unavailable_deleted_volume_ids.empty()) {
+    return fmt::format(
+        "is down, and may hold the last copy of the deleted volume {} or of one of its snapshots: "
+        "start it, or recover or purge that volume first",
+        format_volume_id(*snapshots.unavailable_deleted_volume_ids.begin()));
+  }
   return "";
 }
 

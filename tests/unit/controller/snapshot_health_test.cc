@@ -77,6 +77,32 @@ TEST_F(SnapshotHealthTest, NewLeaderRemovesNoServerUntilAnUnavailableSnapshotIsD
   EXPECT_EQ(try_remove_server("server-3"), "");
 }
 
+TEST_F(SnapshotHealthTest, StoppedServerIsNotRemovedWhileARestorableVolumeIsUnavailable) {
+  ASSERT_EQ(get_error_message("volume {name: 'v'} delete_volume {is_restorable: true}"), "");
+  crash_node(3);
+  crash_node(1);
+  EXPECT_EQ(get_zone_status().nodes(2).retention_reason(), "");
+  crash_node(2);
+  EXPECT_EQ(get_zone_status().unavailable_count(), 0);
+  EXPECT_THAT(get_zone_status().nodes(2).retention_reason(), HasSubstr("deleted volume"));
+  EXPECT_THAT(try_remove_server("server-3"), HasSubstr("deleted volume"));
+}
+
+TEST_F(SnapshotHealthTest, NewLeaderRemovesNoServerUntilAVolumeWithAnUnavailableSnapshotIsPurged) {
+  hold_snapshot_on({3});
+  ASSERT_EQ(get_error_message("volume {name: 'v'} delete_volume {is_restorable: true}"), "");
+  reports_[1].clear();
+  reports_[2].clear();
+  crash_node(3);
+  replace_leader();
+  world_.run_for(5s);
+  EXPECT_EQ(get_zone_status().unavailable_snapshot_volume_count(), 0);
+  ASSERT_THAT(try_remove_server("server-3"), HasSubstr("deleted volume"));
+  const std::string purge = fmt::format("volume {{volume_id: {}}} delete_volume {{}}", id_);
+  ASSERT_EQ(get_error_message(purge), "");
+  EXPECT_EQ(try_remove_server("server-3"), "");
+}
+
 TEST_F(SnapshotHealthTest, CopyWithTheOnlyIntactSnapshotIsNotDiscarded) {
   const std::string discard =
       "is_operator: true volume {name: 'v'} discard_copy {server_name: 'server-3'}";
