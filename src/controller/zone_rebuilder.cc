@@ -610,8 +610,9 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
       if (has_segments(record) && record.has_snapshots())
         record.mutable_snapshots()->set_volume_version(counter_floor_);
     }
-    // The evidence for the consistency of its cuts may be lost.
-    if (record.has_layout() && (get_segment_index(record) != 0 || !record.is_unconfirmed()))
+    // The create may have succeeded or been cancelled since, so it must not cause a later cut. The
+    // evidence for the consistency of a segmented volume's cuts may also be lost.
+    if (!record.is_unconfirmed() || (record.has_layout() && get_segment_index(record) != 0))
       remove_operation(record, pb::VolumeOperation::kSnapshot);
     if (record.has_snapshots()) {
       record.mutable_snapshots()->clear_first_known_id();

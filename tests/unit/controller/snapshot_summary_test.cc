@@ -101,6 +101,39 @@ TEST_F(SnapshotSummaryTest, SnapshotThatNoMemberHoldsEndsTheWaitAndIsNotDeleted)
   EXPECT_THAT(list_snapshot_ids(), ElementsAre(Pair("daily", held.snapshot_id())));
 }
 
+TEST_F(SnapshotSummaryTest, PendingSnapshotIsNotTakenAfterALossOfEtcd) {
+  start_call("volume {name: 'v'} change_snapshot {name: 'daily'}");
+  world_.run_for(500ms);
+  ASSERT_NE(get_pending_snapshot_id(get_record()), 0);
+  lose_etcd(read_all_keys());
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  ASSERT_EQ(get_pending_snapshot_id(get_record()), 0);
+  for (const NodeId id : {NodeId(1), NodeId(2)}) report_snapshots(id, {});
+  EXPECT_THAT(list_snapshot_ids(), testing::IsEmpty());
+  const pb::HeldSnapshot repeated = create_daily_snapshot();
+  EXPECT_THAT(list_snapshot_ids(), ElementsAre(Pair("daily", repeated.snapshot_id())));
+}
+
+TEST_F(SnapshotSummaryTest, CreateThatSucceededAfterTheBackupKeepsItsName) {
+  const PendingReply reply = start_call("volume {name: 'v'} change_snapshot {name: 'daily'}");
+  world_.run_for(500ms);
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  const pb::VolumeConfig pending_config = get_node(NodeId(1)).configs.at(id_);
+  last_snapshot_id_ = get_pending_snapshot_id(get_record());
+  pb::HeldSnapshot held;
+  held.set_snapshot_id(last_snapshot_id_);
+  held.set_cut_id(last_snapshot_id_);
+  held.mutable_label()->set_name("daily");
+  for (const NodeId id : {NodeId(1), NodeId(2)}) report_snapshots(id, {held});
+  ASSERT_EQ(wait_for_reply(reply).status(), Status());
+  for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).configs.at(id_) = pending_config;
+  lose_etcd(backup);
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  report_snapshots(NodeId(1), {held});
+  report_snapshots(NodeId(2), {});
+  EXPECT_THAT(list_snapshot_ids(), ElementsAre(Pair("daily", held.snapshot_id())));
+}
+
 TEST_F(SnapshotSummaryTest, UnconfirmedVolumeListsNothing) {
   create_daily_snapshot();
   get_node(NodeId(2)).is_restart = true;
