@@ -1,16 +1,21 @@
-# A repair took a block from before a revert
+# A repair undid a revert for one block
 
-**Found by** a tester of the core.
+A tester of the core found it by reading, and showed it on real processes. A block of the snapshot had undetected bit rot on the primary, and the mirror
+crashed between the revert's check and its record. A re-mirror completed the revert. The old mirror then returned, and the volume read
+that block's content from before the revert, while it was listed as healthy.
 
-**How it showed.** A member was replaced while it was down, and the volume was then reverted. Another member moved away and back onto its cached copy. When that one found a bad block while its peer
-was away, it took the block from the first member. The volume and the snapshot then returned the content that the revert had discarded, and were `healthy`.
+**Cause.** A revert counts as an uncommitted write over the whole volume. The block's mark therefore allowed the removed member's earlier content, as it does
+for a write that was never acknowledged. Such a write may be undone block by block, and its client repeats it. A revert is reported as done by
+the new pair, and nobody repeats it.
 
-**Cause.** A revert changes no row. It raises a floor under the versions of all chunks, and a replica loses that floor when it becomes a copy. The rows then showed their versions from before the
-snapshot, so the mark said that the block had not changed since the former member left.
+**Fix.** A mark counts the last revert as committed, so no former member that lacks it matches by version.
 
-**Fix.** A block's version is never below `oldest_listable_sequence`, which a revert raises and every copy inherits. Listings already relied on it, so only marks were wrong. Keeping the floor
-in a copy would make all of its chunks dirty whenever its watermark is lower, and would not correct the rows that earlier releases have copied.
+**First attempt.** That alone replaced the wrong answer with a hang. The former member had the right block only in its snapshot, and the waiting repair did not look
+there. A request for a block now names the snapshot of the last revert, and the former member compares that snapshot's block with the lost checksum. Searching all of its
+snapshots would have needed no new field, but up to 250 reads for each request.
 
-**Cost.** Omitted trims and a conversion from format 2 raise that sequence number too. A former member from before it can supply a block only [by its checksum](neighbor-of-a-bad-block.md).
+**What remains.** If the member with the checksum is lost too, the other one has only an error marker. The read then waits and fails, and another revert restores the block.
 
-**Test.** `SnapshotTest.BlockVersionCoversARevertAfterTheReplicaHasBeenACopy`.
+**Cost.** One protocol field, which an earlier release ignores, and one more read for each request to a former member.
+
+**Tests.** Both tests of `StrandedRevertTest` read the earlier content without the fix.

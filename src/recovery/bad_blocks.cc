@@ -19,8 +19,11 @@ BlockOrigin derive_block_origin(const Store& store, const Replica& member, std::
   // Both members hold every write before their cutover, which its source commits only on pairing.
   const auto& cutovers = member.get_record().history().cutovers();
   const Sequence cutover_sequence(cutovers.empty() ? 0 : cutovers.rbegin()->last_sequence());
-  const Sequence committed_sequence = std::clamp(
-      cutover_sequence, member.get_stored().committed_sequence, member.get_stored().last_sequence);
+  // A cutover completes an uncommitted revert, and nobody repeats it. Unlike a write, it must
+  // therefore not be undone for one block by a former member that lacks it.
+  const Sequence committed_sequence =
+      std::clamp(std::max(cutover_sequence, member.get_stored().revert_sequence),
+                 member.get_stored().committed_sequence, member.get_stored().last_sequence);
   // A chunk without data has no version, although it may have been trimmed.
   const Sequence version = store.get_block_version(member.get_id(), offset);
   return {.cutover_epoch = Epoch(member.get_record().cutover_epoch()),
@@ -110,6 +113,8 @@ BlockMatch match_block(const Replica& former, const PairHistory& history, std::u
   // It was a member when the block was found bad, or later.
   const bool has_acknowledged_writes = record.cutover_epoch() >= origin.cutover_epoch;
   const Sequence shared_sequence = descent->shared_sequence.value_or(stored.committed_sequence);
+  // Unlike an unacknowledged write, a revert that the pair lacks cannot take effect for one block.
+  if (former.may_have_reverted_after(shared_sequence)) return BlockMatch::kNone;
   const bool has_members_writes = origin.has_uncommitted_write
                                       ? has_acknowledged_writes && descent->shared_sequence &&
                                             stored.last_sequence >= shared_sequence
@@ -130,7 +135,7 @@ BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId memb
   const auto descent = history.find_descent(copy.get_history());
   // A block that is not written may have been cleared by a copy that stopped inside its chunk.
   if (!copy.get_record().has_kept_blocks() || !copy.can_supply_blocks() || !descent ||
-      kept.last_sequence() < origin.sequence ||
+      kept.has_own_revert() || kept.last_sequence() < origin.sequence ||
       (store.get_written_blocks(image, index) & compute_block_mask(index, {offset, kBlockSize})) ==
           0) {
     return BlockMatch::kNone;

@@ -69,6 +69,17 @@ bool may_hold_lost_content(ReplicaTable& replicas, const pb::PeerMessage& messag
          replica->contains({request.offset(), kBlockSize});
 }
 
+// The images other than the head that may have a block with the request's lost checksum.
+std::vector<ImageId> list_searched_images(const Store& store, const ReplicaTable& replicas,
+                                          const pb::PeerMessage& message) {
+  const PairId id(message.volume_id());
+  std::vector<ImageId> images = list_kept_images(store, replicas, id);
+  const ImageId reverted_image(id, SnapshotId(message.fetch_former_block().revert_snapshot_id()));
+  if (reverted_image.snapshot_id != 0 && store.find_snapshot(reverted_image) != nullptr)
+    images.push_back(reverted_image);
+  return images;
+}
+
 // A copy that is set aside stands in for a bad block, as if the disk had returned it again.
 void read_block(Store& store, const ReplicaTable& replicas, PairId id, std::uint64_t offset,
                 absl::AnyInvocable<void(ReadResult)> completion) {
@@ -137,7 +148,7 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
   if (match_request(store_, replicas_, sender, message) == BlockMatch::kNone &&
       !may_hold_lost_content(replicas_, message)) {
     if (message.has_fetch_former_block() &&
-        !list_kept_images(store_, replicas_, PairId(message.volume_id())).empty()) {
+        !list_searched_images(store_, replicas_, message).empty()) {
       return search_preserved_head(message, std::move(reply));
     }
     return reply.relay ? reply.relay->send(reply.message) : inbound_.send(sender, reply.message);
@@ -203,7 +214,7 @@ void RepairSource::search_kept_images(const pb::PeerMessage& request, Reply repl
   const pb::FetchBlock& fetch = request.fetch_former_block();
   if (fetch.lost_checksum() == 0 || reply.has_exact_block()) return queue_reply(std::move(reply));
   find_lost_content(
-      store_, list_kept_images(store_, replicas_, id), {fetch.offset(), kBlockSize},
+      store_, list_searched_images(store_, replicas_, request), {fetch.offset(), kBlockSize},
       fetch.lost_checksum(), [this, id, reply = std::move(reply)](Buffer data) mutable {
         if (!data.empty()) {
           reply.set_found_block(std::move(data), BlockMatch::kNone, /*needs_write=*/true);

@@ -94,6 +94,16 @@ Disposal Replica::decide_release() const {
   return decide_disposal(collect_disposal_facts(DisposalFacts::Cause::kRelease));
 }
 
+bool Replica::may_have_reverted_after(Sequence sequence) const {
+  // A copy has no record of its source's revert, but lists no change from before it.
+  if (record_.is_unused_copy()) return stored_.oldest_listable_sequence > sequence;
+  // The store takes a revert to an empty segment for a trim.
+  const pb::SnapshotRecord& last = record_.last_snapshot_record();
+  return stored_.revert_sequence > sequence ||
+         (last.revert_number() != 0 && last.refusal() == pb::SNAPSHOT_NOT_REFUSED &&
+          last.sequence() > sequence);
+}
+
 bool Replica::is_kept_copy() const {
   if (role_ == ReplicaRole::kCandidate) return has_needed_snapshots() || record_.has_kept_blocks();
   if (record_.is_partial())

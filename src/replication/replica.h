@@ -146,6 +146,8 @@ class Replica {
   [[nodiscard]] bool can_supply_blocks() const {
     return !record_.is_suspect() && (record_.has_kept_blocks() || !record_.is_stale());
   }
+  // Whether it may have applied a revert with a later sequence number.
+  [[nodiscard]] bool may_have_reverted_after(Sequence sequence) const;
   // Whether the controller is to list it for an operator. See KeptCopy.
   [[nodiscard]] bool is_kept_copy() const;
 

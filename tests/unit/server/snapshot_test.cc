@@ -14,7 +14,8 @@ class ServerSnapshotTest : public testing::Test, public ScriptedZone {
   static constexpr ByteRange kFirst{0, kBlockSize};
   static constexpr ByteRange kSecond{kMiB, kBlockSize};
 
-  ServerSnapshotTest() : ScriptedZone({.feature_level = FeatureLevel::kLevel2}) {
+  explicit ServerSnapshotTest(FeatureLevel level = FeatureLevel::kLevel2)
+      : ScriptedZone({.feature_level = level}) {
     plan.set_volume_id(kVolumeId);
     set_snapshot_rate(kGiB);
   }
@@ -101,6 +102,29 @@ class ServerSnapshotTest : public testing::Test, public ScriptedZone {
     config.clear_operations();
     publish_config({0, mirror});
     return get_report(mirror).progress().revert_refusal();
+  }
+  // Only node 0 logs the revert to the first snapshot.
+  void strand_revert() {
+    pb::VolumeOperation& operation = *config.add_operations();
+    operation.set_number(config.version());
+    operation.mutable_revert()->set_snapshot_id(plan.snapshots(0).snapshot_id());
+    operation.mutable_revert()->set_cut_id(plan.snapshots(0).cut_id());
+    strand_write([&] { publish_config({0, 1}); });
+  }
+  void crash_server(std::size_t index) {
+    kill_server(index);
+    world.get_fabric().unblock_link(get_host(0), get_host(1));
+    world.get_fabric().unblock_link(get_host(1), get_host(0));
+  }
+  // Its cutover ends the pending operations.
+  void remirror(std::size_t source, std::size_t target) {
+    world.run_for(2s);
+    grant_copy(source, target, pb::CopyGrant::REMIRROR, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    servers.at(source).grants.clear_copies();
+    config.clear_operations();
+    commit_epoch(source, target, {source, target});
+    world.run_for(5s);
   }
   // Creates another volume on two nodes.
   PairId create_pair(std::size_t primary, std::size_t mirror, std::uint64_t size,
@@ -562,6 +586,72 @@ TEST_F(ServerSnapshotTest, RevertWaitsForABlockThatOnlyAFormerMemberHas) {
   ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 120s));
   EXPECT_EQ(revert_volume(2), pb::SNAPSHOT_NOT_REFUSED);
   EXPECT_EQ(read_value(volume_, kFirst), 'a');
+}
+
+// Node 1 crashes before the revert's record arrives. Its head has 'b', and only its snapshot has an
+// intact 'a'. Node 2 has replaced it, which completes the revert.
+class StrandedRevertTest : public ServerSnapshotTest {
+ protected:
+  void SetUp() override {
+    diverge_from_snapshot();
+    world.run_for(10s);
+    corrupt_blocks(0, 'a');
+    strand_revert();
+    crash_server(1);
+    remirror(0, 2);
+    ASSERT_EQ(read_value(volume_, kSecond), 0);
+    set_snapshot_rate(0);
+    world.run_for(2s);
+    start_server(1);
+  }
+};
+
+TEST_F(StrandedRevertTest, BadBlockIsRepairedFromTheSnapshotOfTheFormerMember) {
+  EXPECT_EQ(read_value(volume_, kFirst), 'a');
+  set_snapshot_rate(kGiB);
+  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 120s));
+}
+
+TEST_F(StrandedRevertTest, MemberWithAnErrorMarkerTakesNoBlockFromBeforeTheRevert) {
+  commit_epoch(2, 0, {0, 2});
+  EXPECT_EQ(read_value(volume_, kFirst).value_or('a'), 'a');
+  set_snapshot_rate(kGiB);
+  world.run_for(60s);
+  EXPECT_EQ(read_value(volume_, kFirst), 'a');
+}
+
+// Node 0 has reverted to 'a' alone, and has crashed. Node 1 has lost 'b', and the revert is
+// cancelled.
+class CancelledRevertTest : public ServerSnapshotTest {
+ protected:
+  CancelledRevertTest() : ServerSnapshotTest(FeatureLevel::kLevel3) {}
+
+  void SetUp() override {
+    diverge_from_snapshot();
+    world.run_for(10s);
+    corrupt_blocks(1, 'b');
+    strand_revert();
+    world.run_for(50ms);
+    crash_server(0);
+    config.clear_operations();
+    commit_epoch(1, 0, {1});
+    remirror(1, 2);
+    ASSERT_EQ(read_value(volume_, kSecond), 'c');
+  }
+};
+
+TEST_F(CancelledRevertTest, BadBlockIsNotRepairedWithTheContentOfTheSnapshot) {
+  start_server(0);
+  EXPECT_EQ(read_value(volume_, kFirst), std::nullopt);
+  EXPECT_EQ(read_stored(0, kVolumeId, kFirst), 'a');
+}
+
+TEST_F(CancelledRevertTest, TargetKeepsNoBlockOfItsOwnRevert) {
+  crash_server(2);
+  start_server(0);
+  remirror(1, 0);
+  EXPECT_EQ(read_value(volume_, kFirst), std::nullopt);
+  EXPECT_EQ(read_value(volume_, kSecond), 'c');
 }
 
 TEST_F(ServerSnapshotTest, RevertReachesBothMembersAndAStandby) {
