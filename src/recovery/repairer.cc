@@ -240,6 +240,7 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
     fetch.set_committed_sequence(origin.sequence);
     fetch.set_has_uncommitted_write(origin.has_uncommitted_write);
     fetch.set_lost_checksum(repair.lost_checksum);
+    fetch.set_revert_snapshot_id(replica.get_stored().revert_snapshot_id);
     fetch.set_last_sequence(replica.get_stored().last_sequence);
     *fetch.mutable_history() = replica.get_history().get_list();
     fetch.set_cutover_epoch(replica.get_record().cutover_epoch());

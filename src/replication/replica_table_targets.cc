@@ -147,6 +147,7 @@ std::optional<pb::KeptBlocks> ReplicaTable::describe_kept_blocks(const Replica& 
   blocks.set_last_sequence(stored.last_sequence);
   if (stored.committed_sequence <= shared_sequence) blocks.set_shared_sequence(shared_sequence);
   blocks.set_source_node_id(source_id);
+  blocks.set_has_own_revert(former_member.may_have_reverted_after(shared_sequence));
   for (const UncommittedWrite& write : stored.uncommitted_writes) {
     if (write.sequence <= shared_sequence) continue;
     std::vector<std::uint64_t> offsets;
