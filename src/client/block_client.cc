@@ -115,9 +115,13 @@ class SplittingVolume final : public ResumableVolume {
   void suspend(PayloadWriter& payloads,
                absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
     deferred_.add([this, &payloads, on_saved = std::move(on_saved)]() mutable {
+      session_.finish_withdrawal();
+      is_suspended_ = true;
       on_saved(session_.suspend(payloads));
     });
   }
+
+  [[nodiscard]] bool is_suspended() const override { return is_suspended_; }
 
   void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) override {
     session_.resume(saved, payloads);
@@ -206,6 +210,7 @@ class SplittingVolume final : public ResumableVolume {
   VolumeSession session_;
   ConfigCheck config_check_;
   DeferredCompletions deferred_;
+  bool is_suspended_ = false;
 };
 
 std::unique_ptr<ResumableVolume> open_pair(ClientContext& context, VolumeAttachment attachment,

@@ -88,7 +88,8 @@ class AttachedVolume {
 };
 
 // Whether a write has failed only because another caller's settle_requests() has withdrawn it while
-// it waited for a live migration's handover. No part of it was sent, so it may be submitted again.
+// it waited for a live migration's handover. No part of it was sent, so it may be submitted again,
+// unless ResumableVolume::is_suspended().
 bool is_repeatable_write_error(const Status& status);
 // Whether suspend() has cancelled a write that may get such an error after resume(). Otherwise a
 // part of it may have applied, and the successor must not submit it again.
@@ -103,7 +104,10 @@ class ResumableVolume : public AttachedVolume {
   // receives the unfinished writes. Destroy the BlockClient before another one resumes the volume.
   virtual void suspend(PayloadWriter& payloads,
                        absl::AnyInvocable<void(pb::SavedVolume)> on_saved) = 0;
-  // Continues those writes. It must be the first call.
+  // Whether suspend() has saved the writes. Until then, a write that fails with a repeatable error
+  // may be submitted again, and is saved with the others.
+  [[nodiscard]] virtual bool is_suspended() const { return false; }
+  // Continues the saved writes. It must be the first call.
   virtual void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) = 0;
   // After resume(): the previous process has accepted a request that ends at `size`, which the
   // stored config may be below.

@@ -39,4 +39,14 @@ void SegmentGroup::grant_write_access(std::uint64_t attachment_number) {
   for (VolumeSession* session : sessions_) session->grant_write_access(attachment_number);
 }
 
+void SegmentGroup::finish_withdrawals() {
+  for (VolumeSession* session : sessions_) session->finish_withdrawal();
+}
+
+pb::SavedVolume SegmentGroup::suspend_sessions(PayloadWriter& payloads) {
+  pb::SavedVolume saved;
+  for (VolumeSession* session : sessions_) saved.MergeFrom(session->suspend(payloads));
+  return saved;
+}
+
 }  // namespace bulkhead

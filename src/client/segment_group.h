@@ -9,6 +9,7 @@
 #include "client/segment_claim.h"
 #include "common/status.h"
 #include "io/runtime.h"
+#include "protocol/payload_file.h"
 
 namespace bulkhead {
 
@@ -26,6 +27,9 @@ class SegmentGroup {
   void add_end_handler(std::function<void(const Status&)> handler);
   void end_sessions(const Status& status);
   void grant_write_access(std::uint64_t attachment_number);
+  // Both run completions, so call them from the event loop.
+  void finish_withdrawals();
+  pb::SavedVolume suspend_sessions(PayloadWriter& payloads);
   SegmentClaim& get_claim() { return claim_; }
   ConfigCheck& get_config_check() { return config_check_; }
   // Of a snapshot. One answer holds for all segments, so only one of them asks at a time.

@@ -213,6 +213,14 @@ void SegmentedVolume::refresh_config(WriteCallback on_done) {
 
 void SegmentedVolume::suspend(PayloadWriter& payloads,
                               absl::AnyInvocable<void(pb::SavedVolume)> on_saved) {
+  if (!is_read_only()) {
+    // One turn of the event loop saves all segments, so no withdrawal reaches only some of them.
+    return deferred_.add([this, &payloads, on_saved = std::move(on_saved)]() mutable {
+      group_.finish_withdrawals();
+      is_suspended_ = true;
+      on_saved(group_.suspend_sessions(payloads));
+    });
+  }
   const auto saved = std::make_shared<pb::SavedVolume>();
   const auto joiner =
       std::make_shared<PieceJoiner>([saved, on_saved = std::move(on_saved)](const Status&) mutable {

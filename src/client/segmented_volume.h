@@ -30,6 +30,7 @@ class SegmentedVolume final : public ResumableVolume {
   }
   void suspend(PayloadWriter& payloads,
                absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override;
+  [[nodiscard]] bool is_suspended() const override { return is_suspended_; }
   void resume(const pb::SavedVolume& saved, const PayloadReader& payloads) override;
   void raise_size(std::uint64_t size) override;
   void refresh_config(WriteCallback on_done) override;
@@ -75,6 +76,7 @@ class SegmentedVolume final : public ResumableVolume {
   std::size_t ended_count_ = 0;
   std::size_t restore_count_ = 0;
   DeferredCompletions deferred_;
+  bool is_suspended_ = false;
 };
 
 }  // namespace bulkhead

@@ -312,10 +312,17 @@ void VolumeSession::withdraw_unannounced_writes(const pb::VolumeConfig& config) 
 
 void VolumeSession::withdraw_writes(bool is_repeatable) {
   queue_.withdraw_writes();
-  withdrawal_timer_.start(Duration::zero(), [this, is_repeatable] {
-    queue_.fail_withdrawn_writes(is_repeatable);
+  is_withdrawal_repeatable_ = is_repeatable;
+  withdrawal_timer_.start(Duration::zero(), [this] {
+    queue_.fail_withdrawn_writes(is_withdrawal_repeatable_);
     advance();
   });
+}
+
+void VolumeSession::finish_withdrawal() {
+  if (!withdrawal_timer_.is_pending()) return;
+  withdrawal_timer_.stop();
+  queue_.fail_withdrawn_writes(is_withdrawal_repeatable_);
 }
 
 // A failover must not wait for DNS.

@@ -52,6 +52,9 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   // Fails the writes that wait while another host has the write access. That host would not wait
   // for them before it reads their blocks.
   void withdraw_held_writes();
+  // Runs the completions of withdrawn writes now, so that suspend() saves those that are submitted
+  // again. Call it from the event loop.
+  void finish_withdrawal();
 
   // Makes the segment cut its group's snapshot, also if it gets no write.
   void push_snapshot_marker();
@@ -163,6 +166,7 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   std::shared_ptr<VolumeLocator::Query> access_query_;
   Timer access_retry_timer_{context_.runtime};
   Timer withdrawal_timer_{context_.runtime};
+  bool is_withdrawal_repeatable_ = false;
   Timer migration_timer_{context_.runtime};
   std::optional<std::uint64_t> barrier_check_number_;  // Unanswered, in the current session.
 

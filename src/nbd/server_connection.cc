@@ -181,7 +181,6 @@ void ServerConnection::restore_state(const pb::SavedConnection& saved,
     restore_unanswered_request(request, entry.has_repeatable_payload());
   }
   if (saved.has_next_request()) next_request_ = restore_request(saved.next_request());
-  advance();
 }
 
 // A write is not submitted again: a part of it may have completed and been overwritten since.
@@ -437,7 +436,7 @@ AttachedVolume::WriteCallback ServerConnection::track_write(const Request& reque
   return scope_.wrap(
       [this, request, is_repeatable, memory = std::move(memory)](const Status& status) mutable {
         --pending_write_count_;
-        if (is_repeatable_write_error(status) && is_repeatable && !is_suspending_)
+        if (is_repeatable_write_error(status) && is_repeatable && !server_.volume_->is_suspended())
           return submit_write(request, std::move(memory));
         --pending_count_;
         if (is_suspending_ && is_repeatable && is_repeatable_after_resume(status)) {

@@ -49,6 +49,9 @@ class ServerConnection final : private MemoryAccount::Waiter {
                                  absl::AnyInvocable<void(ReleasedSocket)> on_released);
   // Call it instead of start(), after the volume has been resumed.
   void restore_state(const pb::SavedConnection& saved, const PayloadReader& payloads);
+  // Call it once every connection is restored. A request may detect another client's exit, which
+  // withdraws the saved writes, and only a restored connection submits its writes again.
+  void resume_requests() { advance(); }
   // Adds the unsent replies.
   void collect_payloads(PayloadWriter& payloads) const;
 

@@ -106,6 +106,7 @@ void VolumeServer::resume(const pb::SavedExport& saved, const PayloadReader& pay
     add_connection(std::move(streams[index]));
     connections_.back().restore_state(saved.connections(index), payloads);
   }
+  for (ServerConnection& connection : connections_) connection.resume_requests();
 }
 
 std::size_t VolumeServer::count_clients() {

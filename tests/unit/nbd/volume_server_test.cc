@@ -1,9 +1,9 @@
 #include "nbd/volume_server.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/io_queue.h"
+#include "protocol/segment_layout.h"
 #include "tests/unit/nbd/fakes.h"
 
 namespace bulkhead::nbd {
@@ -87,8 +87,7 @@ TEST_F(VolumeServerTest, TrimReservesMemoryForEachSegmentThatItMayTouch) {
   EXPECT_EQ(volume.pending.size(), MemoryAccount::kMaxSize / kMiB);
 }
 
-// A known issue. Outside a suspension, the connection submits such a write again.
-TEST_F(VolumeServerTest, WriteThatIsWithdrawnDuringASuspensionIsExpectedToFail) {
+TEST_F(VolumeServerTest, WriteThatIsWithdrawnDuringASuspensionIsSubmittedAgain) {
   FakeStream* client = negotiate();
   const Status withdrawal = mark_repeatable(absl::AbortedError("withdrawn"), true);
   client->deliver(encode_write("new"));
@@ -100,9 +99,127 @@ TEST_F(VolumeServerTest, WriteThatIsWithdrawnDuringASuspensionIsExpectedToFail) 
   PayloadWriter payloads;
   server.suspend(payloads, [](const pb::SavedExport&, const auto&) {});
   volume.failure = withdrawal;
+  volume.pending.pop_back();  // The suspension has yet to take effect.
   volume.complete_requests();
-  const bool has_replied = !client->output.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_replied), "has_replied");
+  EXPECT_TRUE(client->output.empty());
+  EXPECT_EQ(volume.pending.size(), 1);
+}
+
+// The client library at a live migration's destination, whose writes wait because it reaches no
+// controller. The parameter says whether the volume has segments.
+class HeldWriteUpgradeTest : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr ByteRange kLiveRange{kMiB - kBlockSize, 2 * kBlockSize};  // In two segments.
+  static constexpr ByteRange kAbandonedRange{3 * kMiB, kBlockSize};
+
+  struct Agent {
+    explicit Agent(sim::World& world) : process(world, {Role::kAgent, "", "agent"}) {}
+
+    sim::Process process;
+    BlockClient client{process, process};
+    MemoryPool pool{process};
+    VolumeServer server{process, pool, client.open_volume(make_attachment()), {"data"}};
+  };
+
+  static VolumeAttachment make_attachment() {
+    pb::VolumeConfig config;
+    config.set_volume_id(kMaxSegmentCount);
+    config.set_attachment_number(1);
+    config.set_size_bytes(GetParam() ? kMiB : 8 * kMiB);
+    config.mutable_attachment()->set_is_read_only(true);
+    config.mutable_attachment()->mutable_peer();
+    if (GetParam()) {
+      config.mutable_layout()->set_segment_size_bytes(kMiB);
+      config.mutable_layout()->set_volume_size_bytes(8 * kMiB);
+    }
+    return {"a", {}, config};
+  }
+
+  FakeStream* connect_client() {
+    auto stream = std::make_unique<FakeStream>();
+    FakeStream* client = stream.get();
+    first_.server.add_connection(std::move(stream));
+    first_.server.start_connections();
+    client->deliver(encode_handshake(false));
+    client->take_output();
+    return client;
+  }
+
+  FakeStream* start_write(ByteRange range) {
+    FakeStream* client = connect_client();
+    client->deliver(encode_request(Command::kWrite, range.offset, range.length) +
+                    std::string(range.length, 'x'));
+    return client;
+  }
+
+  void start_suspension() {
+    first_.server.suspend(
+        payloads_, [this](pb::SavedExport state, const auto&) { saved_ = std::move(state); });
+  }
+
+  // Returns the successor's stream for the last of `clients`, which are the open connections.
+  FakeStream* finish_upgrade(const std::vector<FakeStream*>& clients) {
+    world_.run_for(std::chrono::milliseconds(1));
+    std::vector<std::unique_ptr<Stream>> streams;
+    FakeStream* last_stream = nullptr;
+    for (FakeStream* client : clients) {
+      client->finish_release();
+      auto stream = std::make_unique<FakeStream>();
+      stream->is_peer_closed = client->is_peer_closed;
+      last_stream = stream.get();
+      streams.push_back(std::move(stream));
+    }
+    EXPECT_TRUE(payloads_.write_payloads().ok());
+    second_.server.resume(
+        saved_, PayloadReader::map_file(FileDescriptor(::dup(payloads_.get_file().get()))).value(),
+        std::move(streams));
+    world_.run_for(std::chrono::seconds(1));
+    return last_stream;
+  }
+
+  void expect_only_live_write_waits(const FakeStream& live_client) const {
+    EXPECT_EQ(live_client.output, "");
+    const ResumableVolume& volume = second_.server.get_volume();
+    EXPECT_TRUE(volume.overlaps_pending_write({kLiveRange.offset, kBlockSize}));
+    EXPECT_TRUE(volume.overlaps_pending_write({kMiB, kBlockSize}));
+    EXPECT_FALSE(volume.overlaps_pending_write(kAbandonedRange));
+  }
+
+  sim::World world_;
+  PayloadWriter payloads_;
+  pb::SavedExport saved_;
+  Agent first_{world_};
+  Agent second_{world_};
+};
+
+INSTANTIATE_TEST_SUITE_P(Layouts, HeldWriteUpgradeTest, testing::Bool());
+
+TEST_P(HeldWriteUpgradeTest, ExitJustBeforeTheSuspensionFailsNoOtherWrite) {
+  FakeStream* live_client = start_write(kLiveRange);
+  start_write(kAbandonedRange)->handlers.on_closed({});
+  start_suspension();
+  expect_only_live_write_waits(*finish_upgrade({live_client}));
+}
+
+TEST_P(HeldWriteUpgradeTest, ExitDuringTheSuspensionFailsNoOtherWrite) {
+  FakeStream* live_client = start_write(kLiveRange);
+  FakeStream* exiting_client = start_write(kAbandonedRange);
+  start_suspension();
+  exiting_client->handlers.on_closed({});
+  expect_only_live_write_waits(*finish_upgrade({live_client}));
+}
+
+TEST_P(HeldWriteUpgradeTest, ExitThatARestoredRequestDetectsFailsNoWriteOfALaterConnection) {
+  FakeStream* exiting_client = start_write(kAbandonedRange);
+  FakeStream* reader = connect_client();
+  FakeStream* live_client = start_write(kLiveRange);
+  MemoryAccount stalled_account(first_.pool);
+  const MemoryReservation stalled_memory =
+      stalled_account.grant(MemoryPool::kCapacity + MemoryAccount::kGuaranteedSize);
+  reader->deliver(encode_request(Command::kRead, 0, 6 * kMiB));  // It waits for memory.
+  start_suspension();
+  exiting_client->is_peer_closed = true;
+  expect_only_live_write_waits(*finish_upgrade({exiting_client, reader, live_client}));
 }
 
 // Suspends `server`, and returns the stream of its only connection in `successor`.
