@@ -24,5 +24,9 @@ sessions every 4 to 8 s, but opened one only after a controller had said that th
 controller if the source does not know the present primary, or is of 0.3.0. It waits for the source's next request if that agent is of 0.2.0, a later agent once wrote to the volume, and the
 primary has restarted or moved since the attach, because the primary then does not know whose number it has.
 
+That last wait is needed for safety. The number may be that of a paused later agent in the same attachment, whose abandoned writes would apply after the read.
+A fix would store each writer number's attachment with the replica and send it to the mirror, which changes the disk format and the replication protocol. Any request of the source's guest
+ends the wait, as does the agent's upgrade, which `volume explain` names. The expected failure is `test_destination_reads_from_an_idle_old_source_that_followed_a_new_agent`.
+
 **Tests.** In `tests/integration/test_idle_sessions.py`: `test_destination_reads_from_an_idle_source_of_release_0_2_0`,
 `test_destination_reads_without_a_controller_from_an_idle_source` and `test_abandoned_first_write_changes_no_block_that_the_destination_has_read`.

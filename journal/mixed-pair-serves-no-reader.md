@@ -10,6 +10,8 @@ is the same one, any write on the peer is its own, and it is served. Agents are 
 
 **What remains.** Reads still wait for an agent of a later release that has not written, for an attachment that began after the last pairing, and after a restart of the survivor. In the first
 two cases, the dead primary may hold an unanswered write of an earlier client.
+That write would apply when the pair rejoins, and change a block that was read, so the wait is needed for safety. Only the dead primary could rule it out, and its release does not
+tell its peer. The wait ends when that server returns or the volume has a new second copy. The expected failure is `test_upgraded_replica_serves_a_new_reader`.
 
 **Cost.** None.
 
