@@ -8,6 +8,14 @@ The source's agent had read that pair, but had not written to it since it starte
 **Cause.** The new primary holds the destination's reads until the source has a session there. The agent's check of an idle session pinged the primary only if the session had
 written. A session that had only read stayed open for as long as its connection did. A deposed primary that is cut off from the zone but answers pings kept any idle session.
 
-**State.** The bug is open. A fix would ping the primary at every check, and now and then ask the controller for a later epoch. Any request of the source's guest to that pair ends the wait.
+**Fix.** Every check pings the primary. After eight checks without a request, the session also asks the controller, and takes the reply only if it has a later epoch.
 
-**Test.** The expected failure `test_destination_reads_after_the_primary_of_an_idle_source_fell_silent`.
+**Rejected.** A periodic request to the primary would show an idle, unavailable volume as stalled.
+
+**Cost.** All sessions of a connection share at most one ping in 75 ms. An idle pair sends one query every 32 to 64 s, at the lowest priority and within the client's
+budget of 20 fruitless queries per second. The session leaves a silent primary within two checks, or 17 s, and one that answers pings within nine, or 73 s. A client with
+more than about 1,000 idle pairs takes longer in the second case, because of that budget.
+
+**Tests.** In `tests/unit/client/block_client_test.cc`: `IdleVolumeThatHasOnlyReadLeavesASilentPrimary` and `IdleVolumeLeavesADeposedPrimaryThatAnswersPings`.
+`IdleVolumesShareAPingAndRarelyAskTheController` bounds the cost.
+`test_destination_reads_after_the_primary_of_an_idle_source_fell_silent` runs the case on a cluster.

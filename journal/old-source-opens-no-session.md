@@ -17,6 +17,6 @@ reply. The wait ends when the source's guest uses that pair, that agent is upgra
   does not know whose they are. So the exemption would miss every pair that was ever written. It also relies on withdrawing all waiting writes, which the segments of a volume cannot do one by one.
 - The controller cannot refuse only these migrations. An agent is upgraded without a call to it, so a mark in the attachment would also be missing for upgraded agents.
 
-**Remedy.** Upgrade the source's agent before or during the migration. It keeps its NBD connections.
+**Remedy.** Upgrade the source's agent before or during the migration. It keeps its NBD connections. `volume explain` and the destination's log name this remedy.
 
 **Test.** The expected failure `test_destination_reads_a_segment_that_an_old_source_has_not_used` also checks the remedy.

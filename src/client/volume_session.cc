@@ -32,6 +32,7 @@ constexpr Duration kRefusedAccessInterval = std::chrono::seconds(30);
 constexpr Duration kMaxClaimAge = std::chrono::seconds(1);
 constexpr Duration kMigrationCheckInterval = std::chrono::milliseconds(250);
 constexpr Duration kIdleQueryTimeout = std::chrono::seconds(1);
+constexpr std::uint64_t kEpochCheckPeriod = 8;  // In calls of restore_if_idle().
 
 }  // namespace
 
@@ -179,8 +180,8 @@ void VolumeSession::restore_if_idle() {
   if (!end_status_.ok() || !queue_.is_empty() || attachment_.controllers.empty()) return;
   if (primary_ != nullptr && primary_->get_state() == State::kOpen) {
     // A session to a silent primary stays open, while the next primary holds other clients' reads.
-    if (!is_settled()) primary_->check_liveness();
-    return;
+    primary_->check_liveness();
+    return check_epoch_if_due();
   }
   idle_query_timer_.start(kIdleQueryTimeout, [this] {
     needs_idle_session_ = true;
@@ -196,6 +197,19 @@ void VolumeSession::restore_if_idle() {
     advance();
   };
   submit_query(idle_query_, Priority::kBackground);
+}
+
+// A deposed primary that is cut off from the zone still answers pings.
+void VolumeSession::check_epoch_if_due() {
+  if (++idle_check_count_ % kEpochCheckPeriod != 0 || epoch_query_ != nullptr) return;
+  epoch_query_ = make_query();
+  epoch_query_->on_done = [this](const Result<pb::VolumeConfig>& config) {
+    epoch_query_.reset();
+    if (!config.ok() || config->epoch() <= attachment_.config.epoch()) return;
+    apply_location(config);
+    advance();
+  };
+  submit_query(epoch_query_, Priority::kRoutine);
 }
 
 // Only the attachment is taken from `config`, which may be another segment's. The write access
@@ -661,6 +675,7 @@ void VolumeSession::handle_message(NodeLink& link, const pb::ServerMessage& mess
 
 void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buffer& payload) {
   if (primary_->get_state() != State::kOpen) return;
+  idle_check_count_ = 0;
   if (message.has_write_suspended()) return queue_.suspend_write(message.request_id());
   if (message.has_write_resumed()) return queue_.resume_write(message.request_id());
   acknowledged_sequence_ = std::max(acknowledged_sequence_, Sequence(message.io().sequence()));
@@ -809,6 +824,7 @@ void VolumeSession::end_attachment(Status status) {
   relay_.reset();
   access_query_.reset();
   idle_query_.reset();
+  epoch_query_.reset();
   query_.reset();
   progress_timer_.stop();
   advance();

@@ -104,6 +104,7 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   void advance_primary();
   void announce_abandoned_writes();
   void keep_session_for_peer();
+  void check_epoch_if_due();
   bool admit_segment_request(bool may_write);
   void prepare_segment_request(IoQueue::Request& request);
   void advance_mirror();
@@ -180,6 +181,8 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   bool is_restored_when_idle_ = false;           // The owner calls restore_if_idle().
   std::shared_ptr<VolumeLocator::Query> idle_query_;
   Timer idle_query_timer_{context_.runtime};
+  std::uint64_t idle_check_count_ = 0;  // With an open session, since the last reply.
+  std::shared_ptr<VolumeLocator::Query> epoch_query_;
   bool needs_idle_session_ = false;  // Until it is open, or the link fails.
 
   std::ptrdiff_t reported_request_count_ = 0;

@@ -36,7 +36,10 @@ void MemoryPool::schedule_grants() {
 }
 
 std::optional<MemoryReservation> MemoryAccount::reserve(std::uint64_t size, Waiter& waiter) {
-  if (waits_.empty() && can_grant(size)) return grant(size);
+  if (waits_.empty() ? can_grant(size)
+                     : fits_guarantee(size) && find_small_wait() == waits_.end()) {
+    return grant(size);
+  }
   waits_.push_back({size, &waiter});
   if (!std::exchange(is_listed_, true)) pool_.waiting_accounts_.push_back(this);
   return std::nullopt;
@@ -50,8 +53,8 @@ void MemoryAccount::cancel_wait(const Waiter& waiter) {
 // Stalled volumes keep what they have borrowed. Half of the pool is therefore only for an account's
 // first request, which lets the other volumes complete large requests one at a time.
 bool MemoryAccount::can_grant(std::uint64_t size) const {
+  if (fits_guarantee(size)) return true;
   const std::uint64_t total_size = used_size_ + size;
-  if (total_size <= kGuaranteedSize) return true;
   const std::uint64_t pool_size =
       pool_.used_size_ + get_borrowed_size(total_size) - get_borrowed_size(used_size_);
   return total_size <= kMaxSize &&
@@ -68,10 +71,20 @@ void MemoryAccount::release(std::uint64_t size) {
   pool_.schedule_grants();
 }
 
+std::list<MemoryAccount::Wait>::iterator MemoryAccount::find_small_wait() {
+  return std::ranges::find_if(waits_,
+                              [](const Wait& wait) { return wait.size <= kGuaranteedSize; });
+}
+
 void MemoryAccount::grant_to_waiters() {
-  while (!waits_.empty() && can_grant(waits_.front().size)) {
-    const Wait wait = waits_.front();
-    waits_.pop_front();
+  while (!waits_.empty()) {
+    auto next = waits_.begin();
+    if (!can_grant(next->size)) {
+      next = find_small_wait();
+      if (next == waits_.end() || !fits_guarantee(next->size)) return;
+    }
+    const Wait wait = *next;
+    waits_.erase(next);
     wait.waiter->handle_reservation(grant(wait.size));
   }
 }

@@ -74,6 +74,8 @@ class MemoryAccount {
   ~MemoryAccount() { std::erase(pool_.waiting_accounts_, this); }
 
   // If the result is empty, `waiter` receives the reservation later, in the order of the calls.
+  // Within kGuaranteedSize, a request passes those that exceed it, which may wait for other
+  // accounts.
   std::optional<MemoryReservation> reserve(std::uint64_t size, Waiter& waiter);
   void cancel_wait(const Waiter& waiter);
   // Ignores the limits, for memory that is in use already.
@@ -91,6 +93,11 @@ class MemoryAccount {
   };
 
   [[nodiscard]] bool can_grant(std::uint64_t size) const;
+  [[nodiscard]] bool fits_guarantee(std::uint64_t size) const {
+    return used_size_ + size <= kGuaranteedSize;
+  }
+  // The first wait for at most kGuaranteedSize.
+  std::list<Wait>::iterator find_small_wait();
   void release(std::uint64_t size);
   void grant_to_waiters();
   void set_used_size(std::uint64_t size);

@@ -106,10 +106,9 @@ void ServerConnection::close_if_peer_closed() {
 }
 
 void ServerConnection::split_blocked_request() {
-  if (awaited_account_ == nullptr || awaited_account_->get_used_size() > 0 || pending_count_ > 0 ||
-      is_suspending_ || is_splitting_) {
-    return;
-  }
+  if (awaited_account_ == nullptr || pending_count_ > 0 || is_suspending_ || is_splitting_) return;
+  // The volume's other requests may be stalled too, so their memory need not return.
+  if (awaited_account_->get_used_size() > MemoryAccount::kGuaranteedSize) return;
   const Request& request = *next_request_;
   if (request.command != Command::kRead && parser_.find_incomplete_write() == nullptr) return;
   std::exchange(awaited_account_, nullptr)->cancel_wait(*this);

@@ -20,7 +20,8 @@ inline std::string_view describe_wait_cause(pb::LocateVolume::WaitCause cause) {
              "restore those, and stop any other client of this attachment";
     case pb::LocateVolume::PEER_READ:
       return "a live migration's reads wait for the agent of the host with the write access: start "
-             "that agent, upgrade it if it is of release 0.2.0, or end its access with `bulkhead "
+             "that agent, upgrade it if it is of an earlier release, or end its access with "
+             "`bulkhead "
              "volume detach --force --host`, or after the handover with `bulkhead volume "
              "hand-back`";
     default:

@@ -57,6 +57,26 @@ def test_destination_reads_without_a_controller_from_an_idle_source(start_cluste
     assert poll_command(destination, cookie, 3 * SESSION_CHECK_SECONDS)
 
 
+def test_destination_reads_after_the_primary_of_an_idle_source_fell_silent(start_cluster):
+    cluster = start_cluster(agents=2, servers_per_zone=3)
+    primary = cluster.create_volume("data")["primary"]
+    source = connect_nbd(cluster.attach_volume("data"))
+    read_range(source, 7)
+    cluster.pause_processes(primary)
+
+    def is_mirrored_again():
+        volume = cluster.get_volume("data")
+        members = (volume["primary"], volume["mirror"])
+        return volume["health"] == "healthy" and primary not in members
+
+    wait_until(is_mirrored_again, "a pair without the paused server", 120)
+    destination = attach_destination(cluster)
+    is_complete = poll_command(destination, destination.aio_pread(nbd.Buffer(7), 0),
+                               4 * SESSION_CHECK_SECONDS)
+    cluster.resume_processes(primary)
+    assert is_complete
+
+
 @pytest.mark.skipif(not RELEASED_PROGRAM.exists(), reason="needs `make build-releases`")
 def test_destination_reads_from_an_idle_source_of_release_0_2_0(start_cluster):
     cluster = start_cluster(agents=2, servers_per_zone=2)

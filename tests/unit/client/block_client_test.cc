@@ -545,6 +545,45 @@ TEST_F(BlockClientTest, IdleVolumeThatHasSentNoRequestFollowsItsMoves) {
   EXPECT_EQ(third_.get_count(Body::kOpen), 1);
 }
 
+TEST_F(BlockClientTest, IdleVolumeThatHasOnlyReadLeavesASilentPrimary) {
+  ASSERT_TRUE(read({0, kBlockSize}).ok());
+  world_.get_fabric().set_isolated("first", true);
+  located_ = second_.config = make_config(Epoch(2), second_, third_);
+  for (int count = 0; count < 2; ++count) {
+    world_.run_for(4s);
+    volume_->restore_idle_session();
+  }
+  world_.run_for(1s);
+  EXPECT_EQ(second_.get_count(Body::kOpen), 1);
+}
+
+TEST_F(BlockClientTest, IdleVolumeLeavesADeposedPrimaryThatAnswersPings) {
+  ASSERT_TRUE(read({0, kBlockSize}).ok());
+  located_ = second_.config = make_config(Epoch(2), second_, third_);
+  for (int count = 0; count < 9; ++count) {
+    volume_->restore_idle_session();
+    world_.run_for(4s);
+  }
+  EXPECT_EQ(second_.get_count(Body::kOpen), 1);
+}
+
+TEST_F(BlockClientTest, IdleVolumesShareAPingAndRarelyAskTheController) {
+  located_ = first_.config;
+  std::vector<std::unique_ptr<ResumableVolume>> volumes;
+  while (volumes.size() < 100) {
+    volumes.push_back(open_volume(VolumeId(2 + volumes.size())));
+    volumes.back()->read({0, kBlockSize}, [](const Result<Buffer>&) {});
+  }
+  world_.run_for(4s);
+  first_.received.clear();
+  for (int count = 0; count < 15; ++count) {
+    for (const auto& volume : volumes) volume->restore_idle_session();
+    world_.run_for(4s);
+  }
+  EXPECT_LE(first_.received.size(), 15);
+  EXPECT_LE(locate_count_, 100);
+}
+
 TEST_F(BlockClientTest, StalledVolumesDoNotStarveTheQueriesOfAnIdleOne) {
   spdlog::set_level(spdlog::level::err);
   first_.process.crash();

@@ -51,6 +51,22 @@ TEST(RequestMemoryTest, StalledVolumesLeaveAnotherItsGuaranteeAndOneLargeRequest
   EXPECT_TRUE(fixture.holders.emplace_back(fixture.pool).reserve(64 * kMiB));
 }
 
+TEST(RequestMemoryTest, RequestThatWaitsForThePoolLeavesTheGuaranteeToOthersInOrder) {
+  PoolFixture fixture;
+  Holder& stalled = fixture.holders.emplace_back(fixture.pool);
+  stalled.reservations.push_back(
+      stalled.account.grant(MemoryPool::kCapacity + MemoryAccount::kGuaranteedSize));
+  Holder& writer = fixture.holders.emplace_back(fixture.pool);
+  EXPECT_FALSE(writer.reserve(8 * kMiB));
+  ASSERT_TRUE(writer.reserve(3 * kMiB));
+  EXPECT_FALSE(writer.reserve(2 * kMiB));
+  EXPECT_FALSE(writer.reserve(kKiB));
+  writer.reservations.clear();
+  fixture.world.run_for(std::chrono::milliseconds(1));
+  EXPECT_EQ(writer.account.get_used_size(), 2 * kMiB + kKiB);
+  EXPECT_EQ(writer.waiting_count, 1);
+}
+
 RC_GTEST_PROP(RequestMemoryProperty, StaysWithinItsBoundsAndGrantsEveryRequest,
               (const std::vector<std::tuple<std::uint8_t, std::uint8_t, bool>>& steps)) {
   PoolFixture fixture;

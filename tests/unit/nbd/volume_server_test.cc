@@ -334,6 +334,14 @@ TEST_F(FullPoolTest, LargeWriteIsAnsweredOnceAfterItsLastPiece) {
   EXPECT_EQ(volume.content.find('\0', kOffset), kOffset + kLength);
 }
 
+TEST_F(FullPoolTest, StalledWriteOfAnotherConnectionHoldsUpNoLargeWrite) {
+  negotiate()->deliver(encode_write("old"));
+  const auto stalled_requests = std::exchange(volume.pending, {});
+  start_write();
+  serve_requests(*stream, volume, 20);
+  EXPECT_EQ(output_, encode_reply(ErrorCode::kNone));
+}
+
 TEST_F(FullPoolTest, ErrorOfOnePieceFailsTheWriteAndNoLaterRequest) {
   start_write();
   volume.failure = absl::DataLossError("bad block");
