@@ -32,8 +32,15 @@ earlier pair, for which a former member is kept. `UnidentifiedBlockTest` covers 
 was set aside already. The target now refuses the piece and reports that it is full, so placement takes another target, or writes wait with the reason `no_space` or `kept_copy`. They wait for a block that may be outdated,
 until the failed member returns, or an operator adds a server or frees space. `CopyWaitsForTheSpaceToSetItAside` and `CopyThatIsSetAsideAlreadyNeedsNoMoreSpace` cover it.
 
-**What remains.** The block is still overwritten below feature level 3, by such a marker, and on a standby. No refusal was built for those. Below level 3 nothing can be set aside, so no amount of space would end the wait,
-and a standby that refused would be replaced and evicted like any cached copy. `Level2UnidentifiedBlockTest.IsExpectedToBeReplaced` is the expected failure. And a lone member still does not return an intact block under a mark that was copied, for example
+**Fifth fix.** A standby was exempt, because at first nothing released its copy. Both members' polls do that now, so it is set aside like any other target. Removing the exemption was not enough: the store
+cannot clone a replica without a reservation, so the standby refused the marker for ever. It now reserves its size first, and may evict other standbys for that. Without the space it refuses the marker, and placement backs off as for any full target.
+It is then a cached copy, which can be evicted. The four tests of `UnidentifiedBlockTest` with `Standby` in their names cover it.
+
+**A failed attempt below feature level 3.** Nothing can be set aside there. A build in which the target refused the marker instead was run in
+`Level2UnidentifiedBlockTest`. It refused 20 of 20 further grants over 10 minutes although it had the space, no cutover was proposed, and the volume's write did not complete. The refusal did not save the block either:
+the target remained a cached copy, which no command lists or exports, and which any allocation evicts. The attempt was dropped, since it stops writes for a block that nobody can reach.
+
+**What remains.** The block is still overwritten below feature level 3, and by a marker from an earlier pair. `Level2UnidentifiedBlockTest.IsExpectedToBeReplaced` is the expected failure. And a lone member still does not return an intact block under a mark that was copied, for example
 one from an earlier pair. No fix is safe there: the mark tells the absent source that nobody has read the block, so the source may take a former member's unacknowledged write instead,
 and the lone member cannot reach it to take that promise back. The read waits for the next re-mirror and then succeeds
 (`UndecidedBlockTest.CandidateWithTheIntactBlockReturnsItOnlyOnceThePairHasIt`).

@@ -272,6 +272,10 @@ bool CopyTarget::set_aside_intact_blocks(const Replica& replica, const CopyInbox
   const pb::CopyData& data = entry.message.copy_data();
   const PairId id = replica.get_id();
   Candidate& candidate = candidates_.at(id);
+  // The copy to a standby continues after the members have released what it had set aside.
+  if (replica.get_record().is_standby() &&
+      replicas_.get_set_aside_copies().find_copy(id) == nullptr)
+    candidate.is_set_aside = false;
   for (int i = 0; i < data.bad_blocks_size(); ++i) {
     const std::uint64_t offset = data.bad_blocks(i);
     const std::uint64_t index = offset / kChunkSize;
@@ -285,8 +289,7 @@ bool CopyTarget::set_aside_intact_blocks(const Replica& replica, const CopyInbox
     const bool is_in_head = is_written && !is_outdated && !find_block_origin(store_, id, offset);
     if ((!is_in_head && !has_preserved_block(entry, offset)) || has_other_holder ||
         is_own_block_kept(replica, data, i) || is_preserved_block_kept(replica, entry, i) ||
-        replica.get_record().is_standby() || !replicas_.reuses_kept_copies() ||
-        candidate.is_set_aside) {
+        !replicas_.reuses_kept_copies() || candidate.is_set_aside) {
       continue;
     }
     const SnapshotId snapshot_id = is_in_head ? SnapshotId() : kPreservedHeadId;

@@ -167,7 +167,10 @@ Status ReplicaTable::set_replica_aside(const Replica& replica, SnapshotId snapsh
   // A crash or an interrupted copy has kept both the clone and the replica.
   if (set_aside_copies_.has_copy(replica)) return {};
   const std::uint64_t byte_count = set_aside_copies_.compute_needed_bytes(replica);
-  if (compute_unreserved_bytes() < byte_count || !make_room(byte_count, replica.get_id()) ||
+  // The store cannot clone a standby that has no reservation.
+  if (compute_unreserved_bytes() < byte_count ||
+      !try_reserve_replica(replica.get_id(), Eviction::kStandbys) ||
+      !make_room(byte_count, replica.get_id()) ||
       !set_aside_copies_.add_copy(replica, snapshot_id).ok()) {
     return make_error(StatusCode::kResourceExhausted, "no space to set aside a copy of volume {}",
                       format_volume_id(replica.get_id()));

@@ -551,6 +551,14 @@ class UnidentifiedBlockTest : public LastResortTargetTest {
     servers[0].shard->get_store()->repair_blocks(kVolumeId, 0,
                                                  {Buffer::allocate_zeroed(kBlockSize), {0}});
   }
+  void lose_block_and_checksum_on_both_members() {
+    lose_block_and_checksum();
+    start_server(1);
+    ASSERT_TRUE(world.run_until([&] { return find_replica(1) != nullptr; }, 30s));
+    servers[1].shard->get_store()->repair_blocks(kVolumeId, 0,
+                                                 {Buffer::allocate_zeroed(kBlockSize), {0}});
+    ASSERT_TRUE(world.run_until([&] { return find_replica(0)->is_paired(); }, 30s));
+  }
 };
 
 TEST_F(UnidentifiedBlockTest, IsSetAsideBeforeAnErrorMarkerReplacesIt) {
@@ -614,6 +622,69 @@ TEST_F(UnidentifiedBlockTest, CopyThatIsSetAsideAlreadyNeedsNoMoreSpace) {
   ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes() - kChunkSize, "").ok());
   EXPECT_TRUE(get_table(2).set_replica_aside(*find_replica(2)).ok());
   remirror(0, 2);
+  EXPECT_EQ(read_set_aside_block(2), 'a');
+}
+
+TEST_F(UnidentifiedBlockTest, StandbyIsSetAsideUntilBothMembersHaveNoBadBlock) {
+  lose_block_and_checksum_on_both_members();
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(60s);
+  ASSERT_TRUE(find_replica(2)->get_record().is_standby());
+  EXPECT_EQ(read_set_aside_block(2), 'a');
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'r'));
+  kill_server(2);
+  start_server(2);
+  world.run_for(60s);
+  EXPECT_EQ(read_set_aside_block(2), 'a');
+  EXPECT_EQ(get_table(2).get_set_aside_copies().get_copies().size(), 1);
+  ASSERT_TRUE(write_value(writer_, kFirstBlock, 'r'));
+  world.run_for(60s);
+  ASSERT_TRUE(find_replica(2)->get_record().is_standby());
+  EXPECT_EQ(read_set_aside_block(2), std::nullopt);
+}
+
+TEST_F(UnidentifiedBlockTest, CopyThatIsSetAsideOutlivesTheEvictionOfItsStandby) {
+  lose_block_and_checksum_on_both_members();
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(60s);
+  servers[0].grants.clear_copies();
+  world.run_for(1s);
+  get_table(2).evict_candidate(kVolumeId);
+  ASSERT_EQ(find_replica(2), nullptr);
+  EXPECT_EQ(read_set_aside_block(2), 'a');
+  ASSERT_TRUE(write_value(writer_, kFirstBlock, 'r'));
+  world.run_for(60s);
+  EXPECT_EQ(get_table(2).compute_reserved_bytes(), 0);
+}
+
+TEST_F(UnidentifiedBlockTest, DiscardedCopyOfAStandbyIsNotSetAsideAgain) {
+  lose_block_and_checksum_on_both_members();
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(60s);
+  ASSERT_EQ(read_set_aside_block(2), 'a');
+  get_table(2).discard_set_aside_copy(kVolumeId);
+  ASSERT_TRUE(write_value(writer_, kSecondBlock, 'r'));
+  kill_server(0);
+  start_server(0);
+  world.run_for(60s);
+  EXPECT_EQ(read_set_aside_block(2), std::nullopt);
+}
+
+TEST_F(UnidentifiedBlockTest, StandbyWithoutTheSpaceToSetItAsideRefusesTheMarker) {
+  lose_block_and_checksum_on_both_members();
+  Store& store = *servers[2].shard->get_store();
+  ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes() - kVolumeSize / 2, "").ok());
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  const auto is_full = [&] {
+    const auto& copies = servers[0].report.copies();
+    return !copies.empty() && copies[0].state() == pb::CopyReport::TARGET_FULL;
+  };
+  ASSERT_TRUE(world.run_until(is_full, 30s));
+  servers[0].grants.clear_copies();
+  world.run_for(1s);
+  store.delete_replica(kFillerId);
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(30s);
   EXPECT_EQ(read_set_aside_block(2), 'a');
 }
 
