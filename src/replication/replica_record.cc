@@ -1,5 +1,7 @@
 #include "replication/replica_record.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
@@ -17,11 +19,11 @@ Status check_config_size(const pb::VolumeConfig& config) {
                     format_volume_id(PairId(config.volume_id())), size, kMaxConfigSize);
 }
 
-std::string encode_record(const pb::ReplicaRecord& record) {
+std::string encode_record(const pb::ReplicaRecord& record, std::uint64_t stored_size) {
   if (record.sealed_epoch() != 0 && is_bug_injected("forget_seal")) {
     pb::ReplicaRecord unsealed = record;
     unsealed.clear_sealed_epoch();
-    return encode_record(unsealed);
+    return encode_record(unsealed, stored_size);
   }
   std::string bytes = record.SerializeAsString();
   // An undersized replica may be smaller than its config says.
@@ -29,9 +31,12 @@ std::string encode_record(const pb::ReplicaRecord& record) {
   if (bytes.size() > kLimit && record.config().attributes().has_labels()) {
     pb::ReplicaRecord unlabeled = record;
     unlabeled.mutable_config()->mutable_attributes()->clear_labels();
-    return encode_record(unlabeled);
+    return encode_record(unlabeled, stored_size);
   }
   if (bytes.size() > kLimit && record.config().has_snapshot_summary()) {
+    // A replica that is larger than its config says may shrink to that size.
+    const std::uint64_t size = std::min(stored_size, record.config().size_bytes());
+    if (bytes.size() <= get_replica_metadata_limit(size)) return bytes;
     pb::ReplicaRecord unsummarized = record;
     unsummarized.mutable_config()->clear_snapshot_summary();
     return encode_record(unsummarized);

@@ -20,7 +20,8 @@ Status check_config_size(const pb::VolumeConfig& config);
 
 // Omits the labels, and then the snapshot summary, if they do not fit. Aborts if the record still
 // exceeds the store's limit, which could otherwise overflow the manifest.
-std::string encode_record(const pb::ReplicaRecord& record);
+// The summary may use the larger limit of a replica that has `stored_size` bytes in the store.
+std::string encode_record(const pb::ReplicaRecord& record, std::uint64_t stored_size = 0);
 
 // Whether the encoded record is of a cached copy, a standby or an unfinished copy, which its node
 // may evict at any time and no command can read.

@@ -518,7 +518,8 @@ void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
   progress_timer_.start(kProgressSaveDelay, [this] {
     for (const PairId id : std::exchange(unsaved_progress_ids_, {})) {
       if (const Replica* unsaved = find_replica(id)) {
-        store_.set_replica_metadata(id, encode_record(unsaved->get_record()));
+        store_.set_replica_metadata(
+            id, encode_record(unsaved->get_record(), unsaved->get_stored().size));
       }
     }
   });
@@ -720,7 +721,8 @@ void ReplicaTable::retry_allocations() {
 
 void ReplicaTable::save_record(Replica& replica) {
   index_standby(replica);
-  store_.set_replica_metadata(replica.get_id(), encode_record(replica.get_record()));
+  store_.set_replica_metadata(replica.get_id(),
+                              encode_record(replica.get_record(), replica.get_stored().size));
   delete_unneeded_preserved_head(replica);
   notify_change(replica.get_id());
   if (replica.get_durable_version() == replica.get_config().version()) return;

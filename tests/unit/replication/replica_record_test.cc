@@ -1,5 +1,6 @@
 #include "replication/replica_record.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -153,6 +154,50 @@ TEST(ReplicaRecordTest, SummaryOfTheMostSnapshotsIsStoredBesideOrdinaryNames) {
     summary.add_deleted_ids((99U << 20U) + index);
   }
   EXPECT_EQ(encode_record(record), record.SerializeAsString());
+}
+
+// Every other field has its maximal size.
+pb::ReplicaRecord make_record_with_the_most_snapshots(std::uint64_t size_bytes) {
+  pb::ReplicaRecord record;
+  fill_message(record);
+  record.clear_markers();
+  record.mutable_config()->set_size_bytes(size_bytes);
+  record.mutable_config()->clear_snapshot_summary();
+  pb::SnapshotSummary& summary = *record.mutable_config()->mutable_snapshot_summary();
+  for (std::size_t index = 0; index < kMaxSnapshotCount; ++index)
+    summary.add_live_ids((100U << 20U) + index);
+  for (std::uint64_t index = 0; index < 100; ++index) summary.add_known_id_bounds(index << 20U);
+  return record;
+}
+
+bool is_summary_encoded(const pb::ReplicaRecord& record, std::uint64_t stored_size) {
+  pb::ReplicaRecord decoded;
+  EXPECT_TRUE(decoded.ParseFromString(encode_record(record, stored_size)));
+  EXPECT_LE(decoded.ByteSizeLong(),
+            get_replica_metadata_limit(std::min(stored_size, record.config().size_bytes())));
+  return decoded.config().has_snapshot_summary();
+}
+
+TEST(ReplicaRecordTest, SummaryUsesTheLimitOfAReplicaOfSeveralChunks) {
+  EXPECT_TRUE(is_summary_encoded(make_record_with_the_most_snapshots(kMiB), kMiB));
+  EXPECT_FALSE(is_summary_encoded(make_record_with_the_most_snapshots(kMiB), kChunkSize));
+  EXPECT_FALSE(is_summary_encoded(make_record_with_the_most_snapshots(kChunkSize), kMiB));
+}
+
+// A known issue.
+TEST(ReplicaRecordTest, LargestRecordOfOneChunkIsExpectedToLackTheSummary) {
+  const bool has_summary =
+      is_summary_encoded(make_record_with_the_most_snapshots(kChunkSize), kChunkSize);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_summary), "has_summary");
+}
+
+// A known issue: a catalog lists each deletion of a snapshot that a rebuild found in no summary.
+TEST(ReplicaRecordTest, LargestRecordWithHundredsOfDeletedIdsIsExpectedToLackTheSummary) {
+  pb::ReplicaRecord record = make_record_with_the_most_snapshots(kMiB);
+  for (std::size_t index = 0; index < kMaxSnapshotCount; ++index)
+    record.mutable_config()->mutable_snapshot_summary()->add_deleted_ids((99U << 20U) + index);
+  const bool has_summary = is_summary_encoded(record, kMiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_summary), "has_summary");
 }
 
 TEST(ReplicaRecordTest, OversizedRecordAborts) {
