@@ -19,6 +19,6 @@ A larger frame would still have to arrive within one timeout.
 
 **Cost.** The receiver holds and parses a whole message at once. A server of an earlier release still cannot send more than 16 MiB to a
 rebuild, and has to be upgraded then. No controller can change that: the old server refuses to send the frame, and its protocol has no way to ask for part of its configs.
-It has no expected failure, because only a change of a released program could make such a test pass.
+`LargeMessageTest.RebuildIsExpectedToLackTheVolumesOfServersWithoutFragments` is the expected failure, with scripted nodes that behave like such a server.
 
 **Tests.** `LargeMessageTest`, and `PlacementServiceTest.ReportAboveTheSizeOfAFrameIsApplied`.

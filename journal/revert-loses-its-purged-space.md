@@ -19,3 +19,4 @@
 **What still takes the space.** Writes, re-mirrors and fetches, on purpose: they keep live volumes available. The free space that decides whether reverts may overlap is up to 0.5 s old.
 
 **Tests.** `test_revert_gets_the_space_that_it_has_purged`, which was an expected failure, and `ConcurrentRevertTest`.
+`ServerSnapshotTest.CopyIsExpectedToTakeTheSpaceThatWasPurgedForARevert` is the expected failure for what remains.

@@ -13,3 +13,5 @@
 **Cost.** A create that needs the named standbys takes 1.5 s longer. A refused create with segments runs the selector twice. Below feature level 3 the refusal remains, because an earlier placement service would ignore the names. The selector is a heuristic if the replicas differ in size, and a fetch counts with an upper bound of its data.
 
 **Tests.** In `test_purges.py`: `test_segments_with_reserved_standbys_purge_if_one_layout_fits`, which was an expected failure, `test_clone_with_segments_and_a_fetch_purges_if_one_layout_fits` and `test_segments_fit_if_each_needs_the_server_with_the_least_free_space`. The test that a refusal purges nothing had asserted this very refusal. It now asks for four segments, which fit in no layout.
+
+`SegmentLayoutTest.CreateThatFitsOneLayoutIsExpectedToBeRefusedAtLevel2` is the expected failure below feature level 3.

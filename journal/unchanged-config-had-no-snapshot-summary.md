@@ -15,7 +15,7 @@ It is now `pending` until the config carries the summary. It still takes effect 
 - A controller of 0.3.0 confirms a deletion, or sends a later config, without a summary. If it also rebuilds, only released code runs. For a later controller, compare two histories in which
   a server with the snapshot is away and the members lack it. In one the snapshot was deleted, and in the other the members were copied and have yet to fetch it. The backup is the same, and
   a config's version grows with any call, so the reports can be the same too. Dropping the snapshot would delete its last copy in the second history, and no server that could end a wait knows more.
-  The snapshot is therefore listed, and the tenant can delete it again.
+  The snapshot is therefore listed, and the tenant can delete it again. `SummaryUpgradeTest.DeletionUnderAnEarlierControllerIsExpectedToBeUndone` is the expected failure.
 - The config grows beyond 3,250 bytes after the deletion has succeeded. A server of 0.3.0 stores only its latest config, and names and addresses alone can take most of those bytes.
   The growth can be a cutover to a server with longer addresses, or a fence. Refusing those until the upgrade ends would leave the volume with one copy, or with two writers.
   Servers that are upgraded could store the summary, but the controllers are upgraded before any server. `SummaryUpgradeTest.LargeConfigIsExpectedToLackTheSummaryAtLevel2` is the expected failure.

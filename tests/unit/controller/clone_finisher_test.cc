@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "controller/etcd_keys.h"
 #include "tests/unit/controller/snapshot_zone.h"
 
 namespace bulkhead {
@@ -147,6 +148,21 @@ TEST_F(CloneFinisherTest, FailedCloneIsExpectedToRemainIfAMemberHasRestartedToo)
   lose_etcd();
   ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   make_replicas_unusable();
+  const StatusCode code = find_clone();
+  ASSERT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kNotFound));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kNotFound), "NOT_FOUND");
+}
+
+// A known issue.
+TEST_F(CloneFinisherTest, FailedCloneIsExpectedToRemainAtLevel2) {
+  std::vector<Etcd::Entry> entries = read_all_keys();
+  std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("2");
+  for (FakeNode& node : nodes_) node.feature_level = 2;
+  roll_back_etcd(entries);
+  world_.run_for(10s);
+  start_clone(10s);
+  make_replicas_unusable();
+  ASSERT_FALSE(wait_for_reply(reply_).ok());
   const StatusCode code = find_clone();
   ASSERT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kNotFound));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kNotFound), "NOT_FOUND");

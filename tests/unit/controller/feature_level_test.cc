@@ -185,6 +185,68 @@ TEST_F(SummaryUpgradeTest, LargeConfigIsExpectedToLackTheSummaryAtLevel2) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(config.has_snapshot_summary()), "has_snapshot_summary");
 }
 
+// A known issue: a controller of 0.3.0 sends these configs without a summary.
+TEST_F(SummaryUpgradeTest, DeletionUnderAnEarlierControllerIsExpectedToBeUndone) {
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  ASSERT_EQ(get_code("volume {name: 'v'} change_snapshot {action: DELETE name: 's'}"),
+            StatusCode::kOk);
+  world_.run_for(1s);
+  for (FakeNode& node : nodes_) {
+    for (auto& [id, config] : node.configs) config.clear_snapshot_summary();
+    for (auto& [id, hint] : node.hints) hint.clear_snapshot_summary();
+  }
+  lose_etcd(backup);
+  const bool is_listed = !get_record(id_).snapshots().entries().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed), "is_listed");
+}
+
+class SegmentLayoutTest : public FeatureLevelTest {
+ protected:
+  // After the purge, nodes 1 to 3 have room for two segments each, and node 4 for four. Three
+  // segments with a reserved standby therefore fit only if each uses node 4.
+  StatusCode create_after_purge() {
+    get_node(NodeId(4)).description.set_capacity_bytes(76 * kMiB);
+    for (FakeNode& node : nodes_) {
+      if (&node != &get_node(NodeId(4))) node.description.set_capacity_bytes(44 * kMiB);
+      node.reconnect();
+    }
+    world_.run_for(1s);
+    const VolumeId deleted_id(
+        call_for_volume(fmt::format("create_volume {{name: 'deleted' size_bytes: {}}}", 40 * kMiB))
+            .config()
+            .volume_id());
+    call_for_volume("volume {name: 'deleted'} delete_volume {is_restorable: true}");
+    world_.run_for(2s);
+    placement_status_ = absl::ResourceExhaustedError("no space");
+    const PendingReply reply =
+        start_call(fmt::format("create_volume {{name: 'v' size_bytes: {} segment_size_bytes: {} "
+                               "placement_rules {{standby: RESERVED}}}}",
+                               48 * kMiB, 16 * kMiB));
+    wait_until([&] {
+      const auto& volumes = get_leader().controller.get_term()->get_zone().volumes;
+      return reply->has_value() || volumes.find(deleted_id)->is_deleted();
+    });
+    placement_status_ = Status();
+    return wait_for_reply(reply).status().code();
+  }
+};
+
+TEST_F(SegmentLayoutTest, CreateThatFitsOneLayoutSucceeds) {
+  EXPECT_EQ(create_after_purge(), StatusCode::kOk);
+}
+
+// A known issue.
+TEST_F(SegmentLayoutTest, CreateThatFitsOneLayoutIsExpectedToBeRefusedAtLevel2) {
+  std::vector<Etcd::Entry> entries = read_all_keys();
+  std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("2");
+  for (FakeNode& node : nodes_) node.feature_level = 2;
+  roll_back_etcd(entries);
+  world_.run_for(10s);
+  const StatusCode code = create_after_purge();
+  ASSERT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kResourceExhausted));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "RESOURCE_EXHAUSTED");
+}
+
 TEST_F(FeatureLevelTest, OnlyAPairThatIsCreatedAtLevel3HasAMinimumWitnessNumber) {
   const auto get_number = [&](VolumeId id) {
     return get_leader().controller.get_term()->get_zone().volumes.find(id)->min_witness_number();

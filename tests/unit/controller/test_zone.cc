@@ -61,7 +61,7 @@ void FakeNode::send_registration(bool includes_configs) {
     registration.add_versions(config.version());
     if (includes_configs) *registration.add_configs() = config;
   }
-  link_.send(message);
+  if (supports_fragments || message.ByteSizeLong() <= kMaxMessageSize) link_.send(message);
   link_.expect_frame();
 }
 

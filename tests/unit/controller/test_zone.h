@@ -52,6 +52,7 @@ class FakeNode {
   bool is_stopped = false;
   bool keeps_set_aside_copy = false;  // After a promotion.
   bool is_behind_proxy = false;
+  bool supports_fragments = true;  // Without them, a registration above one frame is not sent.
 
  private:
   void send_registration(bool includes_configs);

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/data.pb.h"
@@ -671,6 +672,35 @@ TEST_F(ServerSnapshotTest, CheckOfARevertChangesNoData) {
   diverge_from_snapshot();
   ASSERT_EQ(revert_volume(1, /*is_check=*/true), pb::SNAPSHOT_CHECK_PASSED);
   for (const std::size_t index : {0, 1}) EXPECT_EQ(read_stored(index, kVolumeId, kFirst), 'b');
+}
+
+// A known issue. The tombstone is the purge that the controller makes for the refused revert.
+TEST_F(ServerSnapshotTest, CopyIsExpectedToTakeTheSpaceThatWasPurgedForARevert) {
+  create_snapshot(1);
+  fill_volume('a');
+  create_snapshot(2);
+  const PairId copied_id = create_pair(2, 1, kVolumeSize);
+  const PairId deleted_id = create_pair(0, 3, kVolumeSize);
+  create_pair(0, 3, get_store(0).get_free_bytes() - kVolumeSize / 2);
+  ASSERT_EQ(revert_volume(1), pb::SNAPSHOT_NO_SPACE);
+  pb::ConfigUpdate update;
+  pb::VolumeConfig& tombstone = *update.add_configs() = get_replica(0, deleted_id).get_config();
+  tombstone.set_version(tombstone.version() + 1);
+  tombstone.set_is_deleted(true);
+  send_update(0, update);
+  world.run_for(1s);
+  ASSERT_EQ(revert_volume(1, /*is_check=*/true), pb::SNAPSHOT_CHECK_PASSED);
+
+  pb::CopyGrant& grant = *servers[2].grants.add_copies();
+  grant.set_volume_id(copied_id);
+  grant.set_replaced_node_id(servers[1].member.node_id());
+  *grant.mutable_target() = servers[0].member;
+  grant.set_bytes_per_second(kGiB);
+  grant.set_purpose(pb::CopyGrant::MOVE);
+  world.run_for(2s);
+  const pb::SnapshotRefusal refusal = revert_volume(1);
+  ASSERT_TRUE(refusal == pb::SNAPSHOT_NOT_REFUSED || refusal == pb::SNAPSHOT_NO_SPACE);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, pb::SNAPSHOT_NOT_REFUSED), "refusal");
 }
 
 TEST_F(ServerSnapshotTest, CloneWithStoredZerosBeyondItsEndIsCopied) {
