@@ -99,6 +99,18 @@ void CopyManager::schedule_repetition() {
   proposal_timer_.start(kProposalInterval, [this] { repeat_proposals(); });
 }
 
+// A replica applies a promotion only in the promotion's own epoch. If a crash undid it after the
+// next epoch had begun, the replica would be stale.
+void CopyManager::flush_promotion(PairId id, Seal& seal) {
+  seal.is_flushing_promotion = true;
+  context_.store.flush(scope_.wrap([this, id, epoch = seal.epoch] {
+    const auto found = seals_.find(id);
+    if (found == seals_.end() || found->second.epoch != epoch) return;
+    found->second.is_flushing_promotion = false;
+    context_.replicas.notify_change(id);
+  }));
+}
+
 void CopyManager::update_seal(PairId id) {
   const Replica* replica = context_.replicas.find_replica(id);
   if (replica == nullptr || !replica->is_member() || !replica->is_sealed()) {
@@ -107,8 +119,10 @@ void CopyManager::update_seal(PairId id) {
   }
   const Time now = context_.runtime.get_time();
   Seal& seal = seals_[id];
-  if (seal.epoch != replica->get_epoch())
+  if (seal.epoch != replica->get_epoch()) {
     seal = {.epoch = replica->get_epoch(), .progressed_at = now};
+    if (seal.epoch == replica->get_config().history_id()) flush_promotion(id, seal);
+  }
   schedule_repetition();
 
   std::optional<pb::Proposal> proposal;
@@ -118,7 +132,7 @@ void CopyManager::update_seal(PairId id) {
   if (copy != copies_.end() && copy->second.is_cutting_over() &&
       now - seal.progressed_at < kCutoverTimeout) {
     proposal = copy->second.get_proposal();
-  } else {
+  } else if (!seal.is_flushing_promotion) {
     proposal.emplace();
     proposal->set_kind(pb::Proposal::UNSEAL);
     proposal->set_volume_id(id);

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "common/callback_scope.h"
 #include "recovery/copy_source.h"
 
 namespace bulkhead {
@@ -36,8 +37,10 @@ class CopyManager {
     Epoch epoch;
     Time progressed_at;
     std::optional<pb::Proposal::Kind> proposed_kind;
+    bool is_flushing_promotion = false;
   };
 
+  void flush_promotion(PairId id, Seal& seal);
   void update_seal(PairId id);
   void update_retained_node(PairId id);
   void schedule_repetition();
@@ -48,6 +51,7 @@ class CopyManager {
   std::map<PairId, Seal> seals_;
   absl::btree_set<PairId> releasing_ids_;
   Timer proposal_timer_;
+  CallbackScope scope_;
 };
 
 }  // namespace bulkhead

@@ -140,6 +140,44 @@ TEST_F(FormerMemberTest, LastCopyIsPromotedAndTheOldMembersDataIsKept) {
   EXPECT_TRUE(write_value(successor, kWrittenBlock, 'c'));
 }
 
+TEST_F(FormerMemberTest, PromotionSurvivesAFailedCopyAndACrashBeforeItsFlush) {
+  kill_server(1);
+  replace_peer(0, 2);
+  kill_server(0);
+  kill_server(2);
+  start_server(1);
+  expect_kept(1, Disposal::kKeepUnconfirmed);
+  servers[1].medium->get_options().is_full = true;  // Only its writes wait.
+  promote_copy(1, 0);
+  grant_copy(1, 3, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(1)->is_sealed(); }, 10s));
+  kill_server(3);
+  servers[1].grants.clear_copies();
+  if (wait_for_proposal(pb::Proposal::UNSEAL)) commit_epoch(1, 0, {});
+
+  kill_server(1);
+  servers[1].medium->get_options().is_full = false;
+  start_server(1);
+  world.run_for(2s);
+  EXPECT_EQ(find_replica(1)->get_history().get_id(), config.history_id());
+  EXPECT_TRUE(find_replica(1)->is_intact());
+}
+
+TEST_F(FormerMemberTest, PromotedCopyGivesUpItsSealAfterTheFlush) {
+  kill_server(1);
+  replace_peer(0, 2);
+  kill_server(0);
+  kill_server(2);
+  start_server(1);
+  expect_kept(1, Disposal::kKeepUnconfirmed);
+  promote_copy(1, 0);
+  grant_copy(1, 3, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(1)->is_sealed(); }, 10s));
+  kill_server(3);
+  servers[1].grants.clear_copies();
+  EXPECT_TRUE(wait_for_proposal(pb::Proposal::UNSEAL));
+}
+
 TEST_F(FormerMemberTest, PairThatARebuildRevivesStopsWhenThePromotedCopyReturns) {
   kill_server(1);
   replace_peer(0, 2);
