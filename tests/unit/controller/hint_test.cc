@@ -200,6 +200,24 @@ TEST_F(HintTest, CreateOutlivesEtcdAndTheOnlyMemberThatStoredIt) {
   EXPECT_FALSE(get_node(NodeId(2)).configs.at(id).were_replicas_created());
 }
 
+// A known issue. With were_replicas_created, the replica that node 2 creates is suspect too.
+TEST_F(HintTest, BlankVolumeIsExpectedToNeedAPromotionIfItsOnlyReplicaIsSuspect) {
+  call_for_volume(kPurge);
+  cut_off_nodes({2});
+  const VolumeId id = create_volume("new");
+  get_node(NodeId(1)).set_condition(id, pb::ReplicaCondition::UNUSABLE);
+  roll_back_etcd({{kRebuildKey, ""}});
+  world_.run_for(3s);
+  resume_nodes({2});
+  world_.run_for(15s);
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  ASSERT_EQ(control_rebuild("ACCEPT", id), StatusCode::kOk);
+  world_.run_for(3s);
+  ASSERT_TRUE(get_node(NodeId(2)).configs.contains(id));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_node(NodeId(2)).configs.at(id).were_replicas_created()),
+                          "were_replicas_created");
+}
+
 TEST_F(HintTest, RebuildLetsTheMembersCreateASegmentThatAPendingResizeAdds) {
   const VolumeId id(
       call_for_volume("create_volume {name: 's' size_bytes: 1048576 segment_size_bytes: 1048576}")

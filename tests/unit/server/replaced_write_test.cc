@@ -1,0 +1,66 @@
+// A rejoin that sends the peer's own content in the place of a bad block of an uncommitted write.
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ReplacedWriteTest : public testing::Test, public ScriptedZone {
+ protected:
+  static constexpr ByteRange kReplacedBlock{0, kBlockSize};
+
+  // Node 0 loses its unacknowledged 'b', and node 1 logs that write with its own 'a'.
+  void SetUp() override {
+    AttachedVolume& writer = open_client();
+    ASSERT_TRUE(write_value(writer, kReplacedBlock, 'a'));
+    world.run_for(10s);
+    strand_write(writer, kReplacedBlock, 'b');
+    world.run_for(10ms);
+    get_client_process(0).crash();
+    kill_server(1);
+    world.run_for(10s);
+    image_with_write_ = servers[0].medium->get_image();
+    corrupt_blocks(0, 'b');
+    world.get_fabric().unblock_link(get_host(0), get_host(1));
+    world.get_fabric().unblock_link(get_host(1), get_host(0));
+    start_server(1);
+    ASSERT_TRUE(world.run_until([&] { return find_replica(0)->is_paired(); }, 10s));
+    ASSERT_EQ(find_replica(1)->get_stored().last_sequence, 2);
+    kill_server(0);
+  }
+  // The block's value before and after a failover.
+  std::pair<std::optional<char>, std::optional<char>> read_from_both_members() {
+    start_server(0);
+    world.run_for(5s);
+    AttachedVolume& reader = open_client();
+    const std::optional<char> first_value = read_value(reader, kReplacedBlock);
+    commit_epoch(1, 0, {0, 1});
+    world.run_for(5s);
+    return {first_value, read_value(reader, kReplacedBlock)};
+  }
+
+  sim::Medium::Image image_with_write_;
+};
+
+TEST_F(ReplacedWriteTest, HasOneContentAfterACrash) {
+  const auto [first_value, second_value] = read_from_both_members();
+  EXPECT_EQ(first_value, 'a');
+  EXPECT_EQ(second_value, 'a');
+}
+
+// A known issue.
+TEST_F(ReplacedWriteTest, IsExpectedToDifferBetweenTheMembersAfterAnUnnoticedRollback) {
+  servers[0].medium->restore(image_with_write_);
+  const auto values = read_from_both_members();
+  ASSERT_TRUE(values.first == 'a' || values.first == 'b');
+  ASSERT_TRUE(values.second == 'a' || values.second == 'b');
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(values.first, values.second), "values.second");
+}
+
+}  // namespace
+}  // namespace bulkhead
