@@ -286,7 +286,12 @@ bool CopyTarget::set_aside_intact_blocks(const Replica& replica, const CopyInbox
                                   i < data.origins_size() &&
                                   is_from_earlier_pair(replica, decode_origin(data.origins(i)));
     const bool is_outdated = candidate.outdated_offsets.erase(offset) != 0;
-    const bool is_in_head = is_written && !is_outdated && !find_block_origin(store_, id, offset);
+    // A former member also marks the intact blocks of its own uncommitted writes.
+    const std::optional<BlockOrigin> mark = find_block_origin(store_, id, offset);
+    const bool may_be_intact =
+        !mark || (replica.get_record().has_kept_blocks() && mark->sequence == kUnknownVersion &&
+                  !has_preserved_block(entry, offset));
+    const bool is_in_head = is_written && !is_outdated && may_be_intact;
     if ((!is_in_head && !has_preserved_block(entry, offset)) || has_other_holder ||
         is_own_block_kept(replica, data, i) || is_preserved_block_kept(replica, entry, i) ||
         !replicas_.reuses_kept_copies() || candidate.is_set_aside) {

@@ -1,4 +1,4 @@
-// A block that its member repairs from a former member, and then loses again.
+// A block whose repair from a former member is lost again.
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -10,14 +10,73 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Node 1 is a former member with the only intact 'a', and is down. Node 0 has the block's checksum,
-// and its peer, node 3, an error marker whose origin is later than node 1's removal.
-class TwiceLostBlockTest : public testing::Test, public ScriptedZone {
+class LostBlockCopyTest : public testing::Test, public ScriptedZone {
  protected:
   static constexpr ByteRange kLostBlock{0, kBlockSize};
 
-  TwiceLostBlockTest() : ScriptedZone({.feature_level = FeatureLevel::kLevel3}) {}
+  LostBlockCopyTest() : ScriptedZone({.feature_level = FeatureLevel::kLevel3}) {}
 
+  void remirror(std::size_t source, std::size_t target) {
+    world.run_for(2s);
+    grant_copy(source, target, pb::CopyGrant::REMIRROR, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    servers.at(source).grants.clear_copies();
+    config.set_were_replicas_created(true);
+    commit_epoch(source, target, {source, target});
+    world.run_for(1s);
+    ASSERT_TRUE(find_replica(source)->is_paired());
+  }
+  std::optional<char> read_set_aside_block() {
+    Shard& shard = *servers[1].shard;
+    const auto* copy = shard.get_node()->get_replicas().get_set_aside_copies().find_copy(kVolumeId);
+    if (copy == nullptr) return std::nullopt;
+    auto value = std::make_shared<std::optional<char>>();
+    shard.get_store()->read(copy->store_id, kLostBlock, [value](const ReadResult& content) {
+      *value = content.data.as_string_view().front();
+    });
+    world.run_for(1s);
+    return *value;
+  }
+
+  AttachedVolume& writer_ = open_client();
+};
+
+// Node 1 returns to the pair with the only intact 'a', and is removed again while only it has the
+// write that repairs the block. As a target, it marks the block because of that write.
+TEST_F(LostBlockCopyTest, BlockWithAnUncommittedRepairSurvivesAnErrorMarker) {
+  ASSERT_TRUE(write_value(writer_, kLostBlock, 'a'));
+  world.run_for(10s);
+  kill_server(1);
+  corrupt_blocks(0, 'a');
+  remirror(0, 2);
+  kill_server(0);
+  commit_epoch(2, 0, {2});
+  grant_copy(2, 1, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(2s);
+  start_server(1);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[2].grants.clear_copies();
+  const Sequence sequence = find_replica(2)->get_stored().last_sequence;
+  commit_epoch(2, 1, {2, 1});
+  ASSERT_TRUE(world.run_until([&] { return find_replica(1)->is_member(); }, 10s));
+  strand_write([&] { commit_epoch(1, 2, {2, 1}); }, /*primary=*/1, /*mirror=*/2);
+  world.run_for(100ms);
+  kill_server(1);
+  commit_epoch(2, 1, {2});
+  remirror(2, 3);
+  ASSERT_EQ(find_replica(2)->get_stored().last_sequence, sequence);
+  kill_server(2);
+  commit_epoch(3, 2, {3});
+  start_server(1);
+  remirror(3, 1);
+  world.run_for(60s);
+  EXPECT_EQ(read_set_aside_block(), 'a');
+}
+
+// Node 1 is a former member with the only intact 'a', and is down. Node 0 has the block's checksum,
+// and its peer, node 3, an error marker whose origin is later than node 1's removal.
+class TwiceLostBlockTest : public LostBlockCopyTest {
+ protected:
   void SetUp() override {
     ASSERT_TRUE(write_value(writer_, kLostBlock, 'a'));
     world.run_for(10s);
@@ -35,16 +94,6 @@ class TwiceLostBlockTest : public testing::Test, public ScriptedZone {
     remirror(0, 3);
     world.run_for(5s);
   }
-  void remirror(std::size_t source, std::size_t target) {
-    world.run_for(2s);
-    grant_copy(source, target, pb::CopyGrant::REMIRROR, kGiB);
-    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
-    servers.at(source).grants.clear_copies();
-    config.set_were_replicas_created(true);
-    commit_epoch(source, target, {source, target});
-    world.run_for(1s);
-    ASSERT_TRUE(find_replica(source)->is_paired());
-  }
   void replace_holder_of_checksum() {
     kill_server(0);
     commit_epoch(3, 0, {3});
@@ -52,19 +101,6 @@ class TwiceLostBlockTest : public testing::Test, public ScriptedZone {
     remirror(3, 1);
     world.run_for(60s);
   }
-  std::optional<char> read_set_aside_block() {
-    Shard& shard = *servers[1].shard;
-    const auto* copy = shard.get_node()->get_replicas().get_set_aside_copies().find_copy(kVolumeId);
-    if (copy == nullptr) return std::nullopt;
-    auto value = std::make_shared<std::optional<char>>();
-    shard.get_store()->read(copy->store_id, kLostBlock, [value](const ReadResult& content) {
-      *value = content.data.as_string_view().front();
-    });
-    world.run_for(1s);
-    return *value;
-  }
-
-  AttachedVolume& writer_ = open_client();
 };
 
 TEST_F(TwiceLostBlockTest, IsRepairedByItsChecksum) {
