@@ -10,6 +10,9 @@ written. A session that had only read stayed open for as long as its connection 
 
 **Fix.** Every check pings the primary. After eight checks without a request, the session also asks the controller, and takes the reply only if it has a later epoch.
 
+**A regression.** The next tester found that 1,024 idle segments kept the query budget empty. With 32 handovers at once, a first write then took up to 1.84 s instead of 0.016 s.
+Routine queries now leave half of the burst to the others (`RoutineQueriesLeaveABurstToUrgentOnes`).
+
 **Rejected.** A periodic request to the primary would show an idle, unavailable volume as stalled.
 
 **Cost.** All sessions of a connection share at most one ping in 75 ms. An idle pair sends one query every 32 to 64 s, at the lowest priority and within the client's

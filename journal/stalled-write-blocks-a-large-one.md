@@ -15,6 +15,7 @@ It borrows nothing, so it cannot keep them from being split.
 **What remains.** A large request is not split while its own connection has an unanswered one, so it and the later requests of that connection wait for the stalled request or for the pool.
 A connection takes every completion for that of its piece, and so does the state that an agent passes to its successor. No fix was attempted. For a read with a single reply,
 the protocol also forbids another reply between the pieces.
+If stalled writes hold over 3 MiB of the volume's guarantee, a piece does not fit either, and small requests of other connections queue behind it.
 
 **Tests.** `StalledWriteOfAnotherConnectionHoldsUpNoLargeWrite` in `tests/unit/nbd/volume_server_test.cc`, and `RequestThatWaitsForThePoolLeavesTheGuaranteeToOthersInOrder` in
 `request_memory_test.cc`. The expected failure is `StalledWriteIsExpectedToHoldUpALargeWrite` in `server_connection_test.cc`.

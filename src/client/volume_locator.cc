@@ -62,7 +62,15 @@ void VolumeLocator::locate(const std::shared_ptr<Query>& query, Priority priorit
   Queue& queue = queues_[static_cast<std::size_t>(priority)];
   if (queue.owner_ids.empty()) queue.waiting_since = runtime_.get_time();
   queue.push_query(query);
-  if (!timer_.is_pending()) send_queries();
+  send_queries();
+}
+
+// Routine queries never end, so beyond their minimum rate they leave half of the burst to others.
+Duration VolumeLocator::get_reserve_delay(const Queue& queue, Time now) const {
+  if (&queue != &queues_[static_cast<std::size_t>(Priority::kRoutine)]) return Duration::zero();
+  TokenBucket unreserved = budget_;
+  unreserved.consume(kCallBurst / 2, now);
+  return std::min(unreserved.get_delay(now), queue.waiting_since + kMaxTurnInterval - now);
 }
 
 VolumeLocator::Queue* VolumeLocator::select_queue(Time now) {
@@ -80,7 +88,7 @@ VolumeLocator::Queue* VolumeLocator::select_queue(Time now) {
 void VolumeLocator::send_queries() {
   const Time now = runtime_.get_time();
   while (Queue* queue = select_queue(now)) {
-    const Duration delay = budget_.get_delay(now);
+    const Duration delay = std::max(budget_.get_delay(now), get_reserve_delay(*queue, now));
     if (delay > Duration::zero() && !is_bug_injected("naive_recovery")) {
       return timer_.start(delay, [this] { send_queries(); });
     }

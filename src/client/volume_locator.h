@@ -50,6 +50,7 @@ class VolumeLocator {
 
   // Null if no query waits.
   Queue* select_queue(Time now);
+  [[nodiscard]] Duration get_reserve_delay(const Queue& queue, Time now) const;
   void send_queries();
   void send_query(const std::shared_ptr<Query>& query);
 

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "client/request_completion.h"
+#include "client/volume_locator.h"
 #include "protocol/admin.pb.h"
 #include "protocol/error.h"
 #include "protocol/payload_file.h"
@@ -582,6 +583,25 @@ TEST_F(BlockClientTest, IdleVolumesShareAPingAndRarelyAskTheController) {
   }
   EXPECT_LE(first_.received.size(), 15);
   EXPECT_LE(locate_count_, 100);
+}
+
+TEST_F(BlockClientTest, RoutineQueriesLeaveABurstToUrgentOnes) {
+  located_ = first_.config;
+  VolumeLocator locator(host_, host_, "a", {"controller:1"});
+  std::vector<std::shared_ptr<VolumeLocator::Query>> queries;
+  const auto submit_queries = [&](int count, VolumeLocator::Priority priority) {
+    for (int index = 0; index < count; ++index) {
+      queries.push_back(std::make_shared<VolumeLocator::Query>());
+      queries.back()->known_version = located_->version();
+      queries.back()->on_done = [](const Result<pb::VolumeConfig>&) {};
+      locator.locate(queries.back(), priority);
+    }
+  };
+  submit_queries(1000, VolumeLocator::Priority::kRoutine);
+  world_.run_for(10s);
+  EXPECT_GE(locate_count_, 200);
+  submit_queries(30, VolumeLocator::Priority::kUrgent);
+  EXPECT_TRUE(queries.back()->is_sent);
 }
 
 TEST_F(BlockClientTest, StalledVolumesDoNotStarveTheQueriesOfAnIdleOne) {
