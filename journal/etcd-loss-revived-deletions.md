@@ -37,7 +37,8 @@ was not built: it is a second replicated directory, it covers no volume from bef
 The attempts showed another fault. `rebuild accept` confirmed such a record, although the documents said that it stays in doubt. The zone then stated that the purged volume had lost its
 disks, and refused `rebuild discard-volume`. A record of which no node reports any segment or hint now stays unconfirmed, with the reason that it may have been deleted.
 The cost is one `rebuild accept-volume` for a volume that has really lost both replicas. The tests are `VolumeOfADisplacedPurgeStaysInDoubtUntilItIsDiscarded` and
-`SegmentedVolumeStaysInDoubtOnlyIfNoSegmentIsReported`.
+`SegmentedVolumeStaysInDoubtOnlyIfNoSegmentIsReported`. At first only the first segment stayed unconfirmed. A tester showed that the next rebuild took the
+other segments' records for reports, and confirmed the volume (`VolumeOfTwoSegmentsStaysInDoubtThroughALaterRebuild`).
 
 Below feature level 3 a deletion waits for both members. A server of an earlier release stores neither hints nor snapshot summaries, and a new controller cannot change that.
 

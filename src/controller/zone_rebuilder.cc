@@ -352,10 +352,11 @@ bool ZoneRebuilder::is_accepted(const Volume& volume) const {
   const NodeId mirror_id(volume.record.mirror_node_id());
   // A member that has no replica is evidence that the volume was deleted or has moved.
   if (lacks_replica(volume, primary_id) || lacks_replica(volume, mirror_id)) return false;
-  // Nothing shows whether it has lost every replica, or was purged and its tombstone displaced.
-  if (is_known_only_from_backup(volume)) return false;
   // The removal of a lost member is not enough: a late server may hold a hint in its place.
-  return is_zone_accepted();
+  if (!is_zone_accepted()) return false;
+  // Nothing shows whether it has lost every replica, or was purged and its tombstone displaced.
+  const auto owner = volumes_.find(get_owner_id(volume.record));
+  return owner == volumes_.end() || !is_known_only_from_backup(owner->second);
 }
 
 // Whether this is the first pair of a volume of which no node has reported any pair.

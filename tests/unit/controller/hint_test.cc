@@ -59,9 +59,9 @@ class HintTest : public ZoneTest {
     EXPECT_THAT(get_node(absent_id).configs, testing::IsEmpty());
     EXPECT_EQ(count_hints(), 0);
   }
-  void replace_disks_of_members() {
+  void replace_disks_of_members(const std::vector<NodeId>& ids = {NodeId(1), NodeId(2)}) {
     world_.run_for(1s);
-    for (const NodeId id : {NodeId(1), NodeId(2)}) {
+    for (const NodeId id : ids) {
       get_node(id).process.crash();
       nodes_.emplace_back(world_, NodeId(id + 4), fmt::format("server-{}", id));
     }
@@ -386,6 +386,19 @@ TEST_F(HintTest, SegmentedVolumeStaysInDoubtOnlyIfNoSegmentIsReported) {
   ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
   EXPECT_THAT(get_volume("one").health_reason(), testing::HasSubstr("may have been deleted"));
   EXPECT_THAT(get_volume("two").health_reason(), testing::HasSubstr("has lost its disk"));
+}
+
+TEST_F(HintTest, VolumeOfTwoSegmentsStaysInDoubtThroughALaterRebuild) {
+  call_for_volume("create_volume {name: 'two' size_bytes: 2097152 segment_size_bytes: 1048576}");
+  const VolumeId segmented_id(get_volume("two").config().volume_id());
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  replace_disks_of_members({NodeId(1), NodeId(2), NodeId(3), NodeId(4)});
+  lose_etcd(backup);
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  ASSERT_EQ(control_rebuild("DISCARD", id_), StatusCode::kOk);
+  EXPECT_THAT(get_volume("two").health_reason(), testing::HasSubstr("may have been deleted"));
+  EXPECT_EQ(control_rebuild("DISCARD", segmented_id), StatusCode::kOk);
+  EXPECT_EQ(get_code("volume {name: 'two'} get_volume {}"), StatusCode::kNotFound);
 }
 
 TEST_F(HintTest, LossOfBothDisksOfAVolumeIsReportedAfterARebuild) {
