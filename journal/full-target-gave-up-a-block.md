@@ -21,7 +21,7 @@ a full server has no room for them either, and the store's smallest allocation i
 
 **Cost.** Writes wait with the reason `kept_copy` if a member fails during a write, the only target is a former member, and its server lacks 256 KiB for each chunk of the writes in flight. They used to resume.
 The wait ends when the member returns or is removed by force, or when an operator adds a server, frees space or discards the copy. If the source is lost after the snapshot, the survivor's copy to that target needs space for its whole delta, and a removal does not end that wait.
-An interrupted first pass resumes at the first deferred chunk. The protocol has two new fields, which only feature level 3 uses.
+An interrupted first pass resumes at the first deferred chunk, and an interrupted second pass [may need more space](retry-pinned-the-whole-delta.md). The protocol has two new fields, which only feature level 3 uses.
 
 **Tests.** In `UncommittedOverwriteTest`: `FullTargetKeepsABlockThatNobodyIsKnownToLack`, `FullTargetTakesTheCopyOfASourceWithABadBlockAndNoPeer`, `TargetNeedsSpaceOnlyForTheChunksOfUncommittedWrites`
 and `TargetWithoutASnapshotSlotKeepsTheBlock`. Two tests had required a full target to take an uncommitted write while the peer was only away. One now has no uncommitted write, and the other removes the peer.

@@ -60,7 +60,8 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
           "kept_copy",
           "The only possible target keeps a copy of the volume, and cannot take another beside "
           "it. Start the failed member, add a server, free space on the target, or discard that "
-          "copy. The forced removal of a member that is lost for good may also end the wait."};
+          "copy. The target may need space for all that the volume has changed since it left. "
+          "The forced removal of a member that is lost for good may also end the wait."};
     case WaitReason::kSpreadGroup:
       return {"spread_group",
               "Every server with space has another volume of its spread group. Start or add a "

@@ -440,6 +440,12 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   if (replica->get_record().has_kept_blocks())
     replica->follow_source(source_id, PairHistory(begin.history()));
   BULKHEAD_RETURN_IF_ERROR(resume_candidate(*replica, begin));
+  // A preserved head that equals the head protects no block, but would pin every chunk that the
+  // source sends again. The copy takes a new one before it installs an uncommitted write.
+  if (store_.find_snapshot({id, kPreservedHeadId}) != nullptr &&
+      store_.count_unshared_rows(id, kPreservedHeadId) == 0) {
+    store_.delete_snapshot({id, kPreservedHeadId});
+  }
   // A former member's copy that still has snapshots keeps its reservation.
   if (!is_reserved) store_.set_replica_reserved(id, false).IgnoreError();
   resize_replica(*replica, eviction);

@@ -417,6 +417,47 @@ TEST_F(UncommittedOverwriteTest, TargetNeedsSpaceOnlyForTheChunksOfUncommittedWr
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
+// The retry sends the two changed chunks after the first again.
+TEST_F(UncommittedOverwriteTest, RetryAfterARefusalNeedsSpaceOnlyForTheChunkOfTheWrite) {
+  ASSERT_TRUE(write_value(writer_, {kChunkSize, 2 * kChunkSize}, 'b'));
+  overwrite_block_that_the_peer_has_lost();
+  fill_target();
+  ASSERT_TRUE(is_refused_for_space(1));
+  servers[1].shard->get_store()->delete_replica(kFillerId);
+  fill_target(1);
+  proposals.clear();
+  ASSERT_FALSE(is_refused_for_space(1));
+  ASSERT_TRUE(has_proposal(pb::Proposal::CUTOVER));
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, RetryKeepsAPreservedHeadWithATrimmedBlock) {
+  lose_block_before_cutover();
+  strand_on_primary([&] { writer_.write_zeros({0, 2 * kChunkSize}, [](const Status&) {}); });
+  begin_copy_of_uncommitted_write();
+  kill_server(1);
+  start_server(1);
+  begin_slow_copy(0, 1);
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
+// A known issue. The preserved head has a replaced block, so it pins every chunk of the retry.
+TEST_F(UncommittedOverwriteTest, RetryAfterAPartialSecondPassIsExpectedToNeedSpaceForTheDelta) {
+  ASSERT_TRUE(write_value(writer_, {kChunkSize, 7 * kChunkSize}, 'b'));
+  kill_server(1);
+  remirror(0, 2);
+  ASSERT_TRUE(write_value(writer_, {4 * kChunkSize, 4 * kChunkSize}, 'c'));
+  world.run_for(10s);
+  corrupt_blocks(2, 'a');
+  strand_on_primary([&] { start_write(writer_, {0, 2 * kChunkSize}, 'd'); });
+  fill_target(1);
+  ASSERT_TRUE(is_refused_for_space(1));
+  servers[1].shard->get_store()->delete_replica(kFillerId);
+  fill_target(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused_for_space(1)), "is_refused_for_space");
+  EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
 TEST_F(UncommittedOverwriteTest, DeferredTrimReachesTheTarget) {
   ASSERT_TRUE(write_value(writer_, {kChunkSize, 3 * kChunkSize}, 'b'));
   kill_server(1);

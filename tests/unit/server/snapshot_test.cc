@@ -613,6 +613,16 @@ TEST_F(StrandedRevertTest, BadBlockIsRepairedFromTheSnapshotOfTheFormerMember) {
   EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 120s));
 }
 
+// A known issue. A former member deletes a snapshot even if it is kept for a missing block.
+TEST_F(StrandedRevertTest, DeletionOfTheSnapshotIsExpectedToLoseTheBadBlock) {
+  servers[1].controller_connection = nullptr;  // Of the crashed process.
+  ASSERT_TRUE(world.run_until([&] { return servers[1].controller_connection != nullptr; }, 10s));
+  delete_snapshots();
+  const std::optional<char> value = read_value(volume_, kFirst);
+  ASSERT_EQ(value.value_or('a'), 'a');
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
+}
+
 TEST_F(StrandedRevertTest, MemberWithAnErrorMarkerTakesNoBlockFromBeforeTheRevert) {
   commit_epoch(2, 0, {0, 2});
   EXPECT_EQ(read_value(volume_, kFirst).value_or('a'), 'a');
