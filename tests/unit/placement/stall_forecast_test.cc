@@ -1,5 +1,7 @@
 #include "placement/stall_forecast.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/placement/zone_fixture.h"
 
 namespace bulkhead::placement {
@@ -109,7 +111,7 @@ TEST_F(StallForecastTest, LargestSizeCanBeCreatedAndNoLargerOne) {
   EXPECT_EQ(get_status().largest_pair_bytes(), 0);
 }
 
-// The written pairs are on the nodes 0 and 1. The other nodes are possible targets.
+// The pairs are on node 0 and, by default, node 1. The other nodes are possible targets.
 class StopTargetTest : public testing::Test {
  protected:
   StopTargetTest() {
@@ -134,15 +136,15 @@ class StopTargetTest : public testing::Test {
     scheduler_.set_registered_nodes(descriptions_);
   }
 
-  void add_written_pair(std::uint64_t id, std::uint64_t size_bytes) {
-    for (const NodeIndex index : {0, 1}) {
+  void add_written_pair(std::uint64_t id, std::uint64_t size_bytes, NodeIndex source = 1) {
+    for (const NodeIndex index : {NodeIndex{0}, source}) {
       pb::ReplicaReport& replica = *reports_[index].mutable_inventory()->add_replicas();
       replica.set_volume_id(id);
       replica.set_size_bytes(size_bytes);
       replica.set_stored_bytes(kMiB);
       replica.set_write_count(10);
       replica.set_is_primary(index == 0);
-      replica.set_peer_node_id(2 - index);
+      replica.set_peer_node_id(index == 0 ? source + 1 : 1);
     }
   }
 
@@ -200,6 +202,43 @@ TEST_F(StopTargetTest, CandidateNeedsNoFurtherRoom) {
   candidate.set_size_bytes(64 * kGiB);
   candidate.set_is_reserved_standby(true);
   EXPECT_EQ(count_pairs_without_target(), 0);
+}
+
+// A known issue: pair 2 is copied after 4 s, so that a later write to pair 1 finds no room.
+TEST_F(StopTargetTest, RoomForAnIdlePairIsExpectedToBeIgnored) {
+  add_server({2}, 96 * kGiB);
+  add_written_pair(1, 64 * kGiB);
+  add_written_pair(2, 60 * kGiB);
+  for (const NodeIndex index : {0, 1})
+    reports_[index].mutable_inventory()->mutable_replicas(1)->set_write_count(0);
+  const std::uint64_t no_target_count = count_pairs_without_target();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(no_target_count, 1), "no_target_count");
+}
+
+// A known issue: the queue can give node 4, the only target of pair 2, to a smaller pair.
+TEST_F(StopTargetTest, OrderOfTheQueueIsExpectedToBeIgnored) {
+  reports_[1].set_provisioned_bytes(kTiB - 40 * kGiB);
+  add_server({2}, 30 * kGiB);
+  add_server({3}, 44 * kGiB);
+  add_server({4}, 47 * kGiB);
+  add_written_pair(1, 24 * kGiB, 1);
+  add_written_pair(2, 44 * kGiB, 3);
+  add_written_pair(3, 27 * kGiB, 2);
+  add_written_pair(4, 34 * kGiB, 1);
+  const std::uint64_t no_target_count = count_pairs_without_target();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(no_target_count, 0), "no_target_count");
+}
+
+// A known issue: pair 1 fits on node 2 too, but gets node 1, the only target of pair 2.
+TEST_F(StopTargetTest, LargerPairIsExpectedToTakeTheOnlyTargetOfASmallerPair) {
+  reports_[1].set_provisioned_bytes(kTiB - 96 * kGiB);
+  add_server({2}, 86 * kGiB);
+  add_server({3}, 36 * kGiB);
+  add_written_pair(1, 60 * kGiB, 3);
+  add_written_pair(2, 50 * kGiB, 2);
+  const std::uint64_t no_target_count = count_pairs_without_target();
+  ASSERT_LE(no_target_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(no_target_count, 0), "no_target_count");
 }
 
 TEST_F(StallForecastTest, EveryServerOfAZoneThatIs92PercentFullHasTargets) {
