@@ -10,8 +10,12 @@
 
 **Cause.** `assign_targets` in `stall_forecast.cc` reserves room only for written pairs, and tries one assignment, by falling size. The queue does not follow that assignment.
 
-**Not fixed, and no fix was built or measured,** for lack of time. What follows is reasoning, not an attempt. Reserving room for all idle pairs first would refuse every stop
-of a zone that cannot hold the whole server's volumes elsewhere, even if few are written. Revising the assignment would end case 3, but permit more stops of the kind of case 2,
+**Failed attempt for case 1.** The forecast reserved room for every idle pair before the written pairs that have no prepared target. That corrected the answer in the case's unit test.
+It was measured in modeled zones at 92% full, with 4,000 volumes of which 20% were written, and one server in each rack. With 6 or 12 servers it refused the stop of every server,
+where the present check finds targets for all. With 30 servers it refused none for space. A small zone cannot hold all of a server's volumes elsewhere, although writers that wait at once
+are copied first, so the change would have blocked its rolling restart. It was dropped.
+
+**Not attempted for cases 2 and 3,** for lack of time. The rest is reasoning. Revising the assignment would end case 3, but permit more stops of the kind of case 2,
 and a false permit is worse than a false refusal. For the same reason the earlier fix stays. An exact answer needs the queue and the forecast to share one assignment.
 
 **Tests.** The three cases of `StopTargetTest` with `IsExpectedTo` in their names are strict expected failures. They check the forecast's answer for the tester's layouts, and do not run the recovery.
