@@ -199,6 +199,8 @@ void CatchUp::handle_content(PairId id, ReadResult content) {
   if (job.substitutes.empty()) return finish_reading();
   // A crash must not restore the blocks that the substitutes replace.
   job.substitutes.clear();
+  job.has_substitute = true;
+  replicas_.record_sent_substitute(*replicas_.find_replica(id), job.next_sequence);
   store_.flush(job.scope.wrap(std::move(finish_reading)));
 }
 
@@ -228,6 +230,7 @@ std::uint64_t CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& w
   piece.set_offset(write.range.offset);
   piece.set_length(write.range.length);
   piece.set_piece_offset(job.piece_offset);
+  piece.set_has_substitute(job.has_substitute);
   piece.mutable_bad_blocks()->Add(content.bad_blocks.begin(), content.bad_blocks.end());
   piece.mutable_unchanged_blocks()->Add(job.unchanged_blocks.begin(), job.unchanged_blocks.end());
   if (const auto* record = find_snapshot_record(*replicas_.find_replica(id), write.sequence))
@@ -242,6 +245,7 @@ std::uint64_t CatchUp::send_piece(PairId id, Job& job, const UncommittedWrite& w
   job.piece_offset = 0;
   job.content.reset();
   job.unchanged_blocks.clear();
+  job.has_substitute = false;
   return size;
 }
 
@@ -283,6 +287,8 @@ bool CatchUp::append_write(Replica& replica, const pb::CatchUpWrite& write, Buff
     if (!origin) return false;
     kept_marks.push_back({offset, *origin});
   }
+  if (write.has_substitute())
+    replicas_.record_received_substitute(replica, Sequence(write.sequence()));
   replicas_.append_write(replica, {write.offset(), write.length()}, std::move(data),
                          {write.bad_blocks().begin(), write.bad_blocks().end()});
   for (const BadBlock& mark : kept_marks)

@@ -43,6 +43,7 @@ class CatchUp {
     // peer has a mark instead.
     std::map<std::uint64_t, Buffer> substitutes;
     std::vector<std::uint64_t> unchanged_blocks;  // The bad blocks of `content` with such a mark.
+    bool has_substitute = false;                  // In `content`.
     std::uint64_t piece_offset = 0;
     CallbackScope scope;
   };

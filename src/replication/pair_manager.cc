@@ -26,8 +26,18 @@ std::optional<Sequence> find_disputed_sequence(const pb::SyncState& left,
   return is_disputed ? std::optional(sequence) : std::nullopt;
 }
 
+// Whether the disk of `member` has gone back to the original content of a write that it has sent
+// to `peer` with a substitute.
+bool has_forgotten_substitute(const pb::SyncState& member, const pb::SyncState& peer) {
+  const std::uint64_t sequence = peer.received_substitute_sequence();
+  return member.cutover_epoch() == peer.cutover_epoch() &&
+         member.sent_substitute_sequence() < sequence &&
+         sequence <= std::min(member.last_sequence(), peer.last_sequence());
+}
+
 // Whether no rejoin with `peer` can give `member` every acknowledged write.
 bool is_stale(const pb::SyncState& member, const pb::SyncState& peer) {
+  if (has_forgotten_substitute(member, peer)) return true;
   if (const auto disputed = find_disputed_sequence(member, peer)) {
     // Only the write that the pair has kept can be committed, or be on a disk that was never away.
     if (member.committed_sequence() >= *disputed || member.has_paired_since_start()) return false;

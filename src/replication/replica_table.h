@@ -66,6 +66,9 @@ class ReplicaTable {
   void replace_bad_block(Replica& replica, std::uint64_t offset, ReadResult content,
                          Sequence version);
   void adopt_write_origin(Replica& replica, const pb::WriteOrigin& origin);
+  // Records a write that a catch-up sends with the receiver's own content in a bad block.
+  void record_sent_substitute(Replica& replica, Sequence sequence);
+  void record_received_substitute(Replica& replica, Sequence sequence);
   void commit_writes(Replica& replica, Sequence sequence);
   void pair_replica(Replica& replica, bool are_writers_announced);
   void unpair_replica(Replica& replica);

@@ -9,6 +9,28 @@
 #include "replication/replica_table.h"
 
 namespace bulkhead {
+namespace {
+
+pb::Substitutes& get_current_substitutes(pb::ReplicaRecord& record) {
+  pb::Substitutes& substitutes = *record.mutable_substitutes();
+  if (substitutes.cutover_epoch() != record.cutover_epoch()) substitutes.Clear();
+  substitutes.set_cutover_epoch(record.cutover_epoch());
+  return substitutes;
+}
+
+}  // namespace
+
+void ReplicaTable::record_sent_substitute(Replica& replica, Sequence sequence) {
+  pb::Substitutes& substitutes = get_current_substitutes(replica.record_);
+  if (sequence <= substitutes.sent_sequence()) return;
+  substitutes.set_sent_sequence(sequence);
+  save_record(replica);
+}
+
+void ReplicaTable::record_received_substitute(Replica& replica, Sequence sequence) {
+  get_current_substitutes(replica.record_).set_received_sequence(sequence);
+  save_record(replica);
+}
 
 bool ReplicaTable::has_no_known_loss(const Replica& replica) const {
   if (replica.is_undersized() && is_bug_injected("require_full_size")) return false;

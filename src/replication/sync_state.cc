@@ -23,6 +23,10 @@ pb::SyncState describe_replica(const Replica& replica) {
   state.set_is_paired(replica.is_paired());
   state.set_has_paired_since_start(replica.has_paired_since_start());
   if (record.has_write_origin()) *state.mutable_write_origin() = record.write_origin();
+  if (record.substitutes().cutover_epoch() == record.cutover_epoch()) {
+    state.set_sent_substitute_sequence(record.substitutes().sent_sequence());
+    state.set_received_substitute_sequence(record.substitutes().received_sequence());
+  }
   state.set_has_markers(replica.needs_former_members());
   if (replica.is_undersized()) state.set_size_limit(replica.get_stored().size);
   return state;

@@ -1,6 +1,5 @@
 // A rejoin that sends the peer's own content in the place of a bad block of an uncommitted write.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/server/scripted_zone.h"
@@ -53,13 +52,12 @@ TEST_F(ReplacedWriteTest, HasOneContentAfterACrash) {
   EXPECT_EQ(second_value, 'a');
 }
 
-// A known issue.
-TEST_F(ReplacedWriteTest, IsExpectedToDifferBetweenTheMembersAfterAnUnnoticedRollback) {
+TEST_F(ReplacedWriteTest, HasOneContentAfterAnUnnoticedRollback) {
   servers[0].medium->restore(image_with_write_);
-  const auto values = read_from_both_members();
-  ASSERT_TRUE(values.first == 'a' || values.first == 'b');
-  ASSERT_TRUE(values.second == 'a' || values.second == 'b');
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(values.first, values.second), "values.second");
+  const auto [first_value, second_value] = read_from_both_members();
+  EXPECT_EQ(first_value.value_or('a'), 'a');
+  EXPECT_EQ(second_value, 'a');
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
 }
 
 }  // namespace
