@@ -12,6 +12,17 @@ constexpr Duration kMaxRevertRetryDelay = std::chrono::seconds(15);
 constexpr Duration kMaxRevertRetryDelayPerSegment = std::chrono::seconds(1);
 constexpr int kMaxRevertRetryDoublingCount = 16;
 
+// A refusal for space without lacking bytes is transient: another shard holds a grant.
+bool has_lacking_bytes(const ZoneState& zone, const pb::VolumeRecord& volume) {
+  for (const pb::VolumeRecord* pair : list_pairs(zone.volumes, volume)) {
+    for (const NodeId id : {NodeId(pair->primary_node_id()), NodeId(pair->mirror_node_id())}) {
+      if (zone.snapshots.get_report(VolumeId(pair->volume_id()), id).revert_lacking_bytes() > 0)
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 RevertRetrier::RevertRetrier(Runtime& runtime, ZoneState& zone, ConfigManager& configs,
@@ -49,7 +60,7 @@ RefusalPolicy RevertRetrier::decide_policy(const pb::VolumeRecord& volume,
     }
     if (refusal == pb::SNAPSHOT_CHECK_PASSED) {
       claims.renew_claim(volume, /*has_purged=*/false);
-    } else {
+    } else if (refusal != pb::SNAPSHOT_NO_SPACE || has_lacking_bytes(zone_, volume)) {
       claims.release_claim(id);
     }
   }

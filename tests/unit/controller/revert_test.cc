@@ -122,6 +122,17 @@ TEST_F(ConcurrentRevertTest, RevertWaitsForOneThatHasPurged) {
   expect_other_revert_to_follow();
 }
 
+TEST_F(ConcurrentRevertTest, RevertKeepsItsClaimAfterARefusalWithoutLackingBytes) {
+  start_call(kRevertRequest);
+  refuse_attempt_until_purge();
+  start_other_revert();
+  world_.run_for(3s);
+  ASSERT_FALSE(is_other_reverting());
+  for (const std::uint64_t node_id : {1, 2}) get_report(node_id, id_).set_revert_lacking_bytes(0);
+  answer_attempt(0, pb::SNAPSHOT_NO_SPACE);
+  expect_other_revert_to_follow();
+}
+
 TEST_F(ConcurrentRevertTest, RevertWaitsForOneThatMayPurge) {
   start_call(kRevertRequest);
   wait_for_attempt(0);
