@@ -320,12 +320,11 @@ std::optional<SpacePlanner::Plan> SpacePlanner::select_space(PurgeSelector& sele
       demand_bytes += growth.size_bytes - growth.previous_size_bytes;
   }
   if (!trial.keep_reserve(kRecoveryReserve, demand_bytes)) return std::nullopt;
-  // An earlier placement service would ignore the disks of a reserved standby and of a fetch. It
-  // could put those where another pair needs the room, so purges must allow any choice. That is
-  // also preferred for a fetch, because the plan ends with the call, and the fetch may outlast it.
-  const bool can_bind_layout = zone_.feature_level >= FeatureLevel::kLevel3;
+  // A fetch may outlast the call and its plan, and an earlier placement service would ignore the
+  // disk of a reserved standby. Either could go where another pair needs the room, so purges must
+  // allow any choice.
   if (pair_count > 1 && (std::ranges::any_of(plan, &Growth::needs_fetch) ||
-                         (replica_count > 2 && !can_bind_layout))) {
+                         (replica_count > 2 && zone_.feature_level < FeatureLevel::kLevel3))) {
     const std::size_t selected_count = trial.get_selected_ids().size();
     const bool needs_purges = selected_count > selector.get_selected_ids().size();
     PurgeSelector extended = trial;
@@ -333,12 +332,12 @@ std::optional<SpacePlanner::Plan> SpacePlanner::select_space(PurgeSelector& sele
         (needs_purges || extended.get_selected_ids().size() == selected_count)) {
       trial = std::move(extended);
       for (Growth& growth : plan) growth.clear_layout();
-    } else if (needs_purges && !can_bind_layout) {
+    } else if (needs_purges) {
       return std::nullopt;
     }
   }
   for (Growth& growth : plan) {
-    if (growth.needs_fetch && !can_bind_layout) growth.clear_layout();
+    if (growth.needs_fetch) growth.clear_layout();
   }
   selector = std::move(trial);
   return plan;

@@ -352,7 +352,9 @@ def start_zone_with_one_empty_server(start_cluster):
 
 def test_segments_with_reserved_standbys_purge_only_if_a_layout_fits(start_cluster):
     cluster, api = start_zone_with_one_empty_server(start_cluster)
-    assert api.send("POST", VOLUMES, {**RESERVED_VOLUME, "size_bytes": 256 * MIB}).status == 507
+    # The zone has room for the total, but only the first server has room for both segments.
+    volume = {**RESERVED_VOLUME, "size_bytes": 192 * MIB, "segment_size_bytes": 128 * MIB}
+    assert api.send("POST", VOLUMES, volume).status == 507
     assert len(list_deleted_names(cluster)) == 3
     api.call("POST", VOLUMES, {**RESERVED_VOLUME, "size_bytes": 128 * MIB})
 
@@ -379,7 +381,7 @@ def test_segments_fit_if_each_needs_the_server_with_the_least_free_space(start_c
                  {"name": "db", "size_bytes": 192 * MIB, "segment_size_bytes": 64 * MIB})
 
 
-def test_clone_with_segments_and_a_fetch_purges_if_one_layout_fits(start_cluster):
+def start_zone_with_one_clone_layout(start_cluster):
     """The holders are full. Each segment needs the third server, and one of the other three."""
     cluster = start_cluster(servers_per_zone=6, server_capacity="256MiB")
     api = RetryingApi.load(cluster.config_path)
@@ -399,8 +401,35 @@ def test_clone_with_segments_and_a_fetch_purges_if_one_layout_fits(start_cluster
     for index in range(3):
         cluster.cli.run("volume", "delete", f"deleted-{index}")
     time.sleep(REPORT_SECONDS)
-    api.call("POST", VOLUMES, {"name": "clone", "size_bytes": 192 * MIB,
-                               "source": {"volume_id": source["id"], "snapshot": "one"}})
+    return api, {"name": "clone", "size_bytes": 192 * MIB,
+                 "source": {"volume_id": source["id"], "snapshot": "one"}}
+
+
+def test_clone_with_segments_and_a_slow_fetch_does_not_purge_and_then_fail(start_cluster):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="256MiB")
+    api = RetryingApi.load(cluster.config_path)
+    disable_optional_copies(cluster)
+    with limit_placement(cluster, SERVERS[:2]):
+        source = api.call("POST", VOLUMES, {"name": "source", "size_bytes": 128 * MIB,
+                                            "segment_size_bytes": 64 * MIB})
+    handle = connect_nbd(cluster.attach_volume("source"))
+    write_range(handle, generate_data(128 * MIB))
+    handle.shutdown()
+    cluster.cli.run("volume", "detach", "source")
+    cluster.cli.run("snapshot", "create", "source@one")
+    volumes = [("deleted-0", (3, 2), 48), ("deleted-1", (2, 3), 79), ("live-0", (0, 2), 32),
+               ("live-1", (2, 3), 67), ("live-2", (1, 3), 27), ("deleted-2", (0, 3), 24),
+               ("deleted-3", (0, 1), 48), ("live-3", (1, 2), 19), ("live-4", (1, 0), 13)]
+    for name, indexes, size_mib in volumes:
+        with limit_placement(cluster, [SERVERS[index] for index in indexes]):
+            cluster.create_volume(name, size_mib * MIB)
+    for index in range(4):
+        cluster.cli.run("volume", "delete", f"deleted-{index}")
+    time.sleep(REPORT_SECONDS)
+    cluster.set_budget("40MiB/s")
+    response = api.send("POST", VOLUMES, {"name": "clone", "size_bytes": 128 * MIB,
+                                          "source": {"volume_id": source["id"], "snapshot": "one"}})
+    assert response.status < 300 or len(list_deleted_names(cluster)) == 4, response.body
 
 
 @pytest.mark.parametrize("needs_fetch", [False, True])
