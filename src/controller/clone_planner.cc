@@ -122,8 +122,6 @@ void ClonePlanner::advance_origin(Origin& origin) {
   }
   // Purges have made the room on the holders that a plan names, unless one has lost the snapshot.
   Growth& growth = origin.waiters.front().growth;
-  if (growth.needs_fetch && !stage_planned_holders(origin, holders)) return;
-  growth.needs_fetch = false;
   std::vector<NodeId>& planned_ids = growth.allowed_node_ids;
   std::erase_if(planned_ids,
                 [&](NodeId id) { return std::ranges::count(holders, id, &Holder::node_id) == 0; });
@@ -245,64 +243,36 @@ bool ClonePlanner::needs_new_holders(const Origin& origin,
          spare_count < 2 * origin.waiters.size() + expected_count;
 }
 
-bool ClonePlanner::stage_planned_holders(Origin& origin, const std::vector<Holder>& holders) {
-  const auto is_holder = [&](NodeId id) {
-    return std::ranges::count(holders, id, &Holder::node_id) > 0;
-  };
-  const auto is_staged = [&](NodeId id) { return origin.staged_at.contains(id); };
-  bool is_complete = true;
-  std::vector<NodeId> unstaged_ids;
-  for (const NodeId id : origin.waiters.front().growth.allowed_node_ids) {
-    const NodeState* node = zone_.nodes.find(id);
-    if (node == nullptr) continue;
-    const std::vector<NodeId> pool_ids = list_pool_ids(id, node->record.description());
-    if (std::ranges::any_of(pool_ids, is_holder)) continue;
-    is_complete = false;
-    if (std::ranges::none_of(pool_ids, is_staged)) unstaged_ids.push_back(id);
-  }
-  if (!unstaged_ids.empty()) request_new_holders(origin, holders, unstaged_ids);
-  return is_complete;
-}
-
-void ClonePlanner::request_new_holders(Origin& origin, const std::vector<Holder>& holders,
-                                       const std::vector<NodeId>& planned_ids) {
+void ClonePlanner::request_new_holders(Origin& origin, const std::vector<Holder>& holders) {
   const Waiter& waiter = origin.waiters.front();
   pb::PlacementRequest request = space_.make_request(*waiter.clone, waiter.growth);
   request.set_is_space_settled(true);
   pb::PlaceVolume& place = *request.mutable_place_volume();
   place.set_volume_id(origin.cut_id);
-  place.mutable_allowed_node_ids()->Assign(planned_ids.begin(), planned_ids.end());
   place.mutable_new_holders()->set_origin_bytes(estimate_staged_bytes(origin));
   for (const Holder& holder : holders) place.mutable_new_holders()->add_holder_ids(holder.node_id);
   for (const auto& [node_id, staged_at] : origin.staged_at)
     place.mutable_new_holders()->add_holder_ids(node_id);
   origin.is_calling = true;
-  space_.call_placement(
-      std::move(request), kOriginPlacementTimeout,
-      [this, &origin, is_planned = !planned_ids.empty()](const Result<pb::PlacementReply>& reply) {
-        origin.is_calling = false;
-        const Time now = runtime_.get_time();
-        const std::size_t previous_count = origin.staged_at.size();
-        const pb::Placed placed = reply.ok() ? reply->placed() : pb::Placed();
-        for (const NodeId id :
-             {NodeId(placed.primary_node_id()), NodeId(placed.mirror_node_id())}) {
-          if (zone_.nodes.is_in_service(id) && zone_.nodes.find(id)->is_up())
-            origin.staged_at.try_emplace(id, now);
-        }
-        if (origin.staged_at.size() == previous_count) {
-          if (is_planned) {
-            return finish_first_waiter(
-                origin, reply.ok() ? make_clone_retry_error(
-                                         "a server that is to fetch the snapshot is down: retry")
-                                   : reply.status());
-          }
-          origin.next_spread_at = now + kOriginRefreshInterval;
-        } else {
-          origin.next_refresh_at = now;
-        }
-        origin.lacks_pair = false;
-        advance_origin(origin);
-      });
+  space_.call_placement(std::move(request), kOriginPlacementTimeout,
+                        [this, &origin](const Result<pb::PlacementReply>& reply) {
+                          origin.is_calling = false;
+                          const Time now = runtime_.get_time();
+                          const std::size_t previous_count = origin.staged_at.size();
+                          const pb::Placed placed = reply.ok() ? reply->placed() : pb::Placed();
+                          for (const NodeId id : {NodeId(placed.primary_node_id()),
+                                                  NodeId(placed.mirror_node_id())}) {
+                            if (zone_.nodes.is_in_service(id) && zone_.nodes.find(id)->is_up())
+                              origin.staged_at.try_emplace(id, now);
+                          }
+                          if (origin.staged_at.size() == previous_count) {
+                            origin.next_spread_at = now + kOriginRefreshInterval;
+                          } else {
+                            origin.next_refresh_at = now;
+                          }
+                          origin.lacks_pair = false;
+                          advance_origin(origin);
+                        });
 }
 
 void ClonePlanner::place_first_waiter(Origin& origin, const std::vector<Holder>& holders) {

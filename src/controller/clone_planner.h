@@ -74,11 +74,7 @@ class ClonePlanner {
   bool try_begin_long_wait(Waiter& waiter);
   void update_staged_nodes(Origin& origin);
   void send_origin_requests(Origin& origin, const std::vector<Holder>& holders);
-  // For the first waiter. Returns whether both disks of its plan hold the origin.
-  bool stage_planned_holders(Origin& origin, const std::vector<Holder>& holders);
-  // With `planned_ids`, only those may be chosen, and a refusal ends the first waiter's attempt.
-  void request_new_holders(Origin& origin, const std::vector<Holder>& holders,
-                           const std::vector<NodeId>& planned_ids = {});
+  void request_new_holders(Origin& origin, const std::vector<Holder>& holders);
   void place_first_waiter(Origin& origin, const std::vector<Holder>& holders);
   void finish_first_waiter(Origin& origin, Result<Growth> growth);
   void schedule_advance(Origin& origin, Duration delay);
