@@ -148,6 +148,9 @@ class Replica {
   }
   // Whether it may have applied a revert with a later sequence number.
   [[nodiscard]] bool may_have_reverted_after(Sequence sequence) const;
+  // Whether it has left its pair during a revert to this snapshot, which may therefore have a block
+  // that the members lack.
+  [[nodiscard]] bool may_hold_reverted_block(SnapshotId snapshot_id) const;
   // Whether the controller is to list it for an operator. See KeptCopy.
   [[nodiscard]] bool is_kept_copy() const;
 

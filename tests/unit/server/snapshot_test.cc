@@ -613,14 +613,13 @@ TEST_F(StrandedRevertTest, BadBlockIsRepairedFromTheSnapshotOfTheFormerMember) {
   EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 120s));
 }
 
-// A known issue. A former member deletes a snapshot even if it is kept for a missing block.
-TEST_F(StrandedRevertTest, DeletionOfTheSnapshotIsExpectedToLoseTheBadBlock) {
+TEST_F(StrandedRevertTest, FormerMemberKeepsTheDeletedSnapshotUntilTheBadBlockIsRepaired) {
   servers[1].controller_connection = nullptr;  // Of the crashed process.
   ASSERT_TRUE(world.run_until([&] { return servers[1].controller_connection != nullptr; }, 10s));
   delete_snapshots();
-  const std::optional<char> value = read_value(volume_, kFirst);
-  ASSERT_EQ(value.value_or('a'), 'a');
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
+  EXPECT_EQ(read_value(volume_, kFirst), 'a');
+  ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 120s));
+  EXPECT_EQ(get_store(1).find_snapshot({kVolumeId, SnapshotId(1)}), nullptr);
 }
 
 TEST_F(StrandedRevertTest, MemberWithAnErrorMarkerTakesNoBlockFromBeforeTheRevert) {
