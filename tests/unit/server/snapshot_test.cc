@@ -593,6 +593,8 @@ TEST_F(ServerSnapshotTest, RevertWaitsForABlockThatOnlyAFormerMemberHas) {
 // intact 'a'. Node 2 has replaced it, which completes the revert.
 class StrandedRevertTest : public ServerSnapshotTest {
  protected:
+  StrandedRevertTest() : ServerSnapshotTest(FeatureLevel::kLevel3) {}
+
   void SetUp() override {
     diverge_from_snapshot();
     world.run_for(10s);
@@ -620,6 +622,22 @@ TEST_F(StrandedRevertTest, FormerMemberKeepsTheDeletedSnapshotUntilTheBadBlockIs
   EXPECT_EQ(read_value(volume_, kFirst), 'a');
   ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 120s));
   EXPECT_EQ(get_store(1).find_snapshot({kVolumeId, SnapshotId(1)}), nullptr);
+}
+
+// A known issue. The target of a copy deletes the snapshot, and only a pair can repair the block.
+TEST_F(StrandedRevertTest, CopyToTheFormerMemberIsExpectedToLoseTheBlockOfTheDeletedSnapshot) {
+  crash_server(2);
+  servers[1].controller_connection = nullptr;  // Of the crashed process.
+  ASSERT_TRUE(world.run_until([&] { return servers[1].controller_connection != nullptr; }, 10s));
+  pb::ConfigUpdate update;
+  plan.clear_snapshots();
+  plan.add_deleted_snapshot_ids(1);
+  *update.add_snapshot_plans() = plan;
+  for (const std::size_t index : {0, 1}) send_update(index, update);
+  remirror(0, 1);
+  const std::optional<char> value = read_value(volume_, kFirst);
+  ASSERT_EQ(value.value_or('a'), 'a');
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
 }
 
 TEST_F(StrandedRevertTest, MemberWithAnErrorMarkerTakesNoBlockFromBeforeTheRevert) {
