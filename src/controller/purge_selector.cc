@@ -173,12 +173,14 @@ bool PurgeSelector::add_clone(int replica_count, std::uint64_t size_bytes,
   };
   const auto try_selection = [&](bool may_fetch) {
     const auto get_size = [&](const Disk& disk) -> std::optional<std::uint64_t> {
-      if (is_holder(disk)) return size_bytes;
-      return may_fetch ? std::optional(size_bytes + origin_bytes) : std::nullopt;
+      // Placement stages the origin on two further disks, even if one holder has room.
+      if (may_fetch) return size_bytes + origin_bytes;
+      return is_holder(disk) ? std::optional(size_bytes) : std::nullopt;
     };
     PurgeSelector trial = *this;
     std::set<std::string_view> used_racks;
     PairLayout layout;
+    layout.needs_fetch = may_fetch;
     for (int index = 0; index < replica_count; ++index) {
       const bool is_standby = index >= 2;
       Disk* disk = is_standby
@@ -186,7 +188,6 @@ bool PurgeSelector::add_clone(int replica_count, std::uint64_t size_bytes,
                        : trial.add_replica(used_racks, get_size);
       if (disk == nullptr) return false;
       disk->new_pair_bytes += is_standby ? size_bytes : get_size(*disk).value_or(0);
-      layout.needs_fetch |= !is_standby && !is_holder(*disk);
       std::ranges::copy(disk->node_ids,
                         std::back_inserter(is_standby ? layout.standby_ids : layout.member_ids));
     }

@@ -23,7 +23,7 @@ class PurgeSelector {
   struct PairLayout {
     std::vector<NodeId> member_ids;
     std::vector<NodeId> standby_ids;
-    bool needs_fetch = false;  // A member's disk lacks the origin.
+    bool needs_fetch = false;  // No two holders of the origin have room.
   };
 
   // `excluded_servers` take no new replicas.

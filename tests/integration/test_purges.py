@@ -432,6 +432,36 @@ def test_clone_with_segments_and_a_slow_fetch_does_not_purge_and_then_fail(start
     assert response.status < 300 or len(list_deleted_names(cluster)) == 4, response.body
 
 
+def test_clone_with_a_fetch_near_the_reserve_does_not_purge_and_then_fail(start_cluster):
+    cluster = start_cluster(servers_per_zone=10, server_capacity="128MiB")
+    api = RetryingApi.load(cluster.config_path)
+    disable_optional_copies(cluster)
+    for index in range(3):  # Six full servers raise the zone's reserve.
+        cluster.create_volume(f"filler-{index}", 127 * MIB)
+    time.sleep(REPORT_SECONDS)
+    empty_servers = [server["name"]
+                     for server in cluster.cli.run("server", "list", "--zone", "a")["servers"]
+                     if server["provisioned_bytes"] == 0]
+    assert len(empty_servers) == 4
+    with limit_placement(cluster, empty_servers[:2]):
+        source = api.call("POST", VOLUMES, {"name": "source", "size_bytes": 32 * MIB})
+    handle = connect_nbd(cluster.attach_volume("source"))
+    write_range(handle, generate_data(32 * MIB))
+    handle.shutdown()
+    cluster.cli.run("volume", "detach", "source")
+    cluster.cli.run("snapshot", "create", "source@one")
+    volumes = [("live-0", (0, 1), 44), ("live-1", (1, 2), 24), ("live-2", (1, 3), 15),
+               ("live-3", (2, 3), 36), ("live-4", (0, 3), 10), ("deleted", (2, 3), 40)]
+    for name, indexes, size_mib in volumes:
+        with limit_placement(cluster, [empty_servers[index] for index in indexes]):
+            cluster.create_volume(name, size_mib * MIB)
+    cluster.cli.run("volume", "delete", "deleted")
+    time.sleep(REPORT_SECONDS)
+    response = api.send("POST", VOLUMES, {"name": "clone", "size_bytes": 32 * MIB,
+                                          "source": {"volume_id": source["id"], "snapshot": "one"}})
+    assert response.status < 300 or len(list_deleted_names(cluster)) == 1, response.body
+
+
 @pytest.mark.parametrize("needs_fetch", [False, True])
 def test_clone_with_segments_succeeds_after_its_purges(start_cluster, needs_fetch):
     cluster = start_cluster(servers_per_zone=4, server_capacity="512MiB")
