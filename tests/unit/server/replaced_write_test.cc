@@ -1,5 +1,6 @@
 // A rejoin that sends the peer's own content in the place of a bad block of an uncommitted write.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/server/scripted_zone.h"
@@ -58,6 +59,35 @@ TEST_F(ReplacedWriteTest, HasOneContentAfterAnUnnoticedRollback) {
   EXPECT_EQ(first_value.value_or('a'), 'a');
   EXPECT_EQ(second_value, 'a');
   EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
+}
+
+// A known issue. The repairs that the peer cannot answer yet use the rejoin's rate.
+TEST(ManyReplacedWritesTest, RejoinIsExpectedToTakeMinutesAtALowRate) {
+  constexpr std::uint64_t kWriteCount = 200;
+  ScriptedZone zone;
+  for (ScriptedZone::Server& server : zone.servers)
+    server.grants.set_standing_rejoin_rate(48 * kKiB);
+  AttachedVolume& writer = zone.open_client();
+  ASSERT_TRUE(zone.write_value(writer, {0, kMiB}, 'a'));
+  zone.world.run_for(10s);
+  zone.servers[1].medium->get_options().is_hung = true;
+  for (std::uint64_t index = 0; index < kWriteCount; ++index)
+    ScriptedZone::start_write(writer, {(kWriteCount - index) * kBlockSize, kBlockSize}, 'b');
+  zone.world.run_for(50ms);
+  zone.get_client_process(0).crash();
+  zone.kill_server(1);
+  zone.servers[1].medium->get_options().is_hung = false;
+  zone.world.run_for(10s);
+  ASSERT_EQ(zone.find_replica(0)->get_stored().uncommitted_writes.size(), kWriteCount);
+  zone.corrupt_blocks(0, 'b');
+  zone.world.run_for(130s);
+  zone.start_server(1);
+  ASSERT_EQ(zone.find_replica(0)->get_bad_block_count(), kWriteCount);
+  const auto is_paired = [&] { return zone.find_replica(0)->is_paired(); };
+  // The writes and their substitutes need 34 s at this rate.
+  const bool is_paired_in_time = zone.world.run_until(is_paired, 120s);
+  ASSERT_TRUE(zone.world.run_until(is_paired, 3600s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_paired_in_time), "is_paired_in_time");
 }
 
 }  // namespace

@@ -593,7 +593,7 @@ TEST_F(ServerSnapshotTest, RevertWaitsForABlockThatOnlyAFormerMemberHas) {
 // intact 'a'. Node 2 has replaced it, which completes the revert.
 class StrandedRevertTest : public ServerSnapshotTest {
  protected:
-  StrandedRevertTest() : ServerSnapshotTest(FeatureLevel::kLevel3) {}
+  using ServerSnapshotTest::ServerSnapshotTest;
 
   void SetUp() override {
     diverge_from_snapshot();
@@ -624,8 +624,14 @@ TEST_F(StrandedRevertTest, FormerMemberKeepsTheDeletedSnapshotUntilTheBadBlockIs
   EXPECT_EQ(get_store(1).find_snapshot({kVolumeId, SnapshotId(1)}), nullptr);
 }
 
+class Level3StrandedRevertTest : public StrandedRevertTest {
+ protected:
+  Level3StrandedRevertTest() : StrandedRevertTest(FeatureLevel::kLevel3) {}
+};
+
 // A known issue. The target of a copy deletes the snapshot, and only a pair can repair the block.
-TEST_F(StrandedRevertTest, CopyToTheFormerMemberIsExpectedToLoseTheBlockOfTheDeletedSnapshot) {
+TEST_F(Level3StrandedRevertTest,
+       CopyToTheFormerMemberIsExpectedToLoseTheBlockOfTheDeletedSnapshot) {
   crash_server(2);
   servers[1].controller_connection = nullptr;  // Of the crashed process.
   ASSERT_TRUE(world.run_until([&] { return servers[1].controller_connection != nullptr; }, 10s));
