@@ -1,6 +1,6 @@
 # A blank volume waits for a promotion after a loss of etcd
 
-The simulator's seeds 3176973, 3198048 and 3223018 at ff4ca1d8, and 4006753 at 7a1a8068, failed with `stuck_tenant`.
+The simulator's seeds 3176973, 3198048 and 3223018 at ff4ca1d8, and 4006753 at a draft of 899464fa, failed with `stuck_tenant`.
 
 **Cause.** One member was away from the create of a volume or segment until after a loss of etcd. The other member's disk went back or was replaced.
 A rebuild sets `were_replicas_created`, because a member without a replica may also have an old disk. The replica that the returning member creates is therefore suspect, and no member is usable.

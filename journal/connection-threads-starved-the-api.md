@@ -26,5 +26,6 @@ With the API pinned, 1,000 calls/s to healthy zones, and 10,000 callers of a hun
 **What remains.** The scenario still failed in one run with the fix, with 227, 340 and 272 ms, while other work was starting on the machine. A shortened run then measured where the calls wait.
 The machine had no idle time in any phase. Without a sick zone or callers, the healthy zones' p99 was 74 ms, and beside a hung zone with its callers 129 ms. The API's main thread then waited for a processor 0.07 ms for each wakeup, and
 the healthy zones' servers 1.1 ms. With the control plane on ten processors of its own, the p99 was 90 ms beside the hung zone and 324 ms beside the slow one, but also 504 ms without any sickness: creates waited for servers that had even less time.
+With nothing else running, the scenario kept the promise in both later runs: with 79, 136 and 61 ms at ff4ca1d8, and with 19, 17 and 15 ms at b546c137.
 
 **Tests.** `HttpTest.ConnectionThreadsTogetherHaveTheWeightOfTheHandlersThread` and `ClosingCallersTest`.

@@ -15,3 +15,5 @@ Nothing was built for these. More room would change the size of the manifest, an
 
 **Tests.** `RecordLimitTest.SummaryIsStoredBesideTheLongestNames` and `ReplicaRecordTest.SummaryUsesTheLimitOfAReplicaOfSeveralChunks`. The expected failures are
 `ReplicaRecordTest.LargestRecordOfOneChunkIsExpectedToLackTheSummary` and `ReplicaRecordTest.LargestRecordWithHundredsOfDeletedIdsIsExpectedToLackTheSummary`.
+
+**Cost.** Such a replica's record can take 7,000 bytes instead of 5,200, within the limit that its store already had.

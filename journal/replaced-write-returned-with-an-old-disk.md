@@ -1,6 +1,6 @@
 # Two members held different contents for one unacknowledged write
 
-The simulator's seed 4026693 at 7a1a8068 failed with `lost_write`. The write had never been acknowledged, but a read had returned it, and the mirror's disk lacked it.
+The simulator's seed 4026693 at a draft of 899464fa failed with `lost_write`. The write had never been acknowledged, but a read had returned it, and the mirror's disk lacked it.
 
 **Cause.** Only the primary had logged the write, and its block then went bad. The rejoin sent the mirror its own content under the write's sequence number, and left a durable
 error marker on the primary. The primary's disk then went back to a time between the write and the damage, and the controller had no later position for it.
