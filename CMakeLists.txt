@@ -9,7 +9,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 
 # Parsing headers is two thirds of a file's compile time, and a unity build does it once per batch.
-# File-local names are therefore unique within a directory.
+# File-local names are therefore unique within a component.
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 16)
 if(CMAKE_UNITY_BUILD AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   # The warning takes an included source file for a header.

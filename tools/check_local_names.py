@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Fails if two source files of one directory define the same name in an unnamed namespace.
+"""Fails if two source files of one component define the same name in an unnamed namespace.
 
 A unity build compiles them together, so they conflict, or one overload silently wins.
 """
@@ -23,11 +23,18 @@ def list_local_names(path: Path) -> Iterator[str]:
             yield type_name or other_name
 
 
+def get_component(path: Path) -> Path:
+    """Subdirectories without a CMakeLists.txt are compiled with their parent, except for tests."""
+    if path.is_relative_to("tests/unit"):
+        return path.parent
+    return next(parent for parent in path.parents if (parent / "CMakeLists.txt").exists())
+
+
 def main() -> None:
     paths_by_name = defaultdict(list)
     for path in map(Path, sys.argv[1:]):
         for name in set(list_local_names(path)):
-            paths_by_name[path.parent, name].append(str(path))
+            paths_by_name[get_component(path), name].append(str(path))
     errors = [
         f"error: {name} is defined in {' and '.join(paths)}; rename one"
         for (_, name), paths in paths_by_name.items() if len(paths) > 1]

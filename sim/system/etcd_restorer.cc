@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "coordination/feature_level_monitor.h"
 #include "coordination/prefix_reader.h"
 #include "protocol/segment_layout.h"

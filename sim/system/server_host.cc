@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "controller/completion_counter.h"
+#include "controller/state/completion_counter.h"
 #include "sim/system/tracked_disk.h"
 #include "storage/device/space_pool.h"
 

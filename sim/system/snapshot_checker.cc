@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "controller/snapshot_rules.h"
+#include "controller/snapshots/snapshot_rules.h"
 #include "protocol/segment_layout.h"
 
 namespace bulkhead::sim {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "protocol/placement.pb.h"
 #include "protocol/segment_layout.h"
 #include "sim/system/recovered_disk.h"

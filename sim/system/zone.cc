@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "placement/placement_service.h"
 #include "protocol/segment_layout.h"
 #include "sim/null_cipher.h"

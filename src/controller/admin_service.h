@@ -5,13 +5,13 @@
 #include <vector>
 
 #include "controller/admin_server.h"
-#include "controller/clone_planner.h"
-#include "controller/config_manager.h"
-#include "controller/operation_reconciler.h"
-#include "controller/record_quota.h"
-#include "controller/segment_reconciler.h"
-#include "controller/snapshot_reconciler.h"
-#include "controller/space_planner.h"
+#include "controller/nodes/config_manager.h"
+#include "controller/snapshots/clone_planner.h"
+#include "controller/snapshots/snapshot_reconciler.h"
+#include "controller/space/space_planner.h"
+#include "controller/state/record_quota.h"
+#include "controller/volumes/operation_reconciler.h"
+#include "controller/volumes/segment_reconciler.h"
 
 namespace bulkhead {
 

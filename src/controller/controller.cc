@@ -1,6 +1,6 @@
 #include "controller/controller.h"
 
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 
 namespace bulkhead {
 

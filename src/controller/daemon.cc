@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "controller/etcd_keys.h"
-#include "controller/metrics.h"
+#include "controller/state/etcd_keys.h"
+#include "controller/status/metrics.h"
 #include "daemon/daemon.h"
 #include "etcd/etcd_client.h"
 #include "etcd/member_monitor.h"

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/injected_bug.h"
-#include "controller/etcd_keys.h"
-#include "controller/rebuild_rules.h"
+#include "controller/rebuild/rebuild_rules.h"
+#include "controller/state/etcd_keys.h"
 #include "protocol/timing.h"
 
 namespace bulkhead {

@@ -3,9 +3,9 @@
 #include <optional>
 
 #include "controller/admin_service.h"
-#include "controller/feature_level_raiser.h"
-#include "controller/zone_loader.h"
-#include "controller/zone_rebuilder.h"
+#include "controller/nodes/feature_level_raiser.h"
+#include "controller/rebuild/zone_rebuilder.h"
+#include "controller/state/zone_loader.h"
 
 namespace bulkhead {
 

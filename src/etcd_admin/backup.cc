@@ -3,8 +3,8 @@
 #include <fstream>
 
 #include "common/files.h"
-#include "controller/etcd_keys.h"
-#include "controller/fingerprint.h"
+#include "controller/state/etcd_keys.h"
+#include "controller/state/fingerprint.h"
 #include "coordination/feature_level_monitor.h"
 
 namespace bulkhead {

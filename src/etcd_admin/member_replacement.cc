@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "common/files.h"
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 
 namespace bulkhead {
 namespace {

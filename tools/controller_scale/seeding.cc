@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "etcd_admin/blocking_etcd.h"
 #include "protocol/controller_record.pb.h"
 #include "protocol/node_record.pb.h"

@@ -1,4 +1,4 @@
-#include "controller/activity_table.h"
+#include "controller/status/activity_table.h"
 
 #include <gtest/gtest.h>
 

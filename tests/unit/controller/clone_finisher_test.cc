@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "tests/unit/controller/snapshot_zone.h"
 
 namespace bulkhead {

@@ -1,4 +1,4 @@
-#include "controller/event_log.h"
+#include "controller/status/event_log.h"
 
 #include <gmock/gmock.h>
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "controller/etcd_keys.h"
-#include "controller/snapshot_summary.h"
+#include "controller/snapshots/snapshot_summary.h"
+#include "controller/state/etcd_keys.h"
 #include "protocol/error.h"
 #include "tests/unit/controller/snapshot_zone.h"
 

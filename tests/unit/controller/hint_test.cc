@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "protocol/error.h"
 #include "tests/unit/controller/test_zone.h"
 

@@ -1,9 +1,9 @@
-#include "controller/kept_copies.h"
+#include "controller/volumes/kept_copies.h"
 
 #include <gmock/gmock.h>
 
-#include "controller/removed_members.h"
-#include "controller/snapshot_rules.h"
+#include "controller/nodes/removed_members.h"
+#include "controller/snapshots/snapshot_rules.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {

@@ -2,7 +2,7 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {

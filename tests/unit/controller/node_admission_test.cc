@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {

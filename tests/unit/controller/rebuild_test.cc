@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "controller/etcd_keys.h"
-#include "controller/zone_rebuilder.h"
+#include "controller/rebuild/zone_rebuilder.h"
+#include "controller/state/etcd_keys.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {

@@ -1,4 +1,4 @@
-#include "controller/record_quota.h"
+#include "controller/state/record_quota.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "controller/record_writer.h"
+#include "controller/state/record_writer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // Requests that are repeated, late, or from another agent than the attached one.
 
 #include "common/injected_bug.h"
-#include "controller/volume_rules.h"
+#include "controller/volumes/volume_rules.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {

@@ -1,4 +1,4 @@
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {

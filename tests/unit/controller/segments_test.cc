@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/injected_bug.h"
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "protocol/segment_layout.h"
 #include "protocol/volume_operation.h"
 #include "tests/unit/controller/test_zone.h"

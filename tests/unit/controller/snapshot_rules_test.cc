@@ -1,9 +1,9 @@
-#include "controller/snapshot_rules.h"
+#include "controller/snapshots/snapshot_rules.h"
 
 #include <gtest/gtest.h>
 
-#include "controller/revert_rules.h"
-#include "controller/volume_rules.h"
+#include "controller/snapshots/revert_rules.h"
+#include "controller/volumes/volume_rules.h"
 
 namespace bulkhead {
 namespace {

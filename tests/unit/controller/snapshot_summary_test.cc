@@ -1,8 +1,8 @@
-#include "controller/snapshot_summary.h"
+#include "controller/snapshots/snapshot_summary.h"
 
 #include <gmock/gmock.h>
 
-#include "controller/snapshot_rules.h"
+#include "controller/snapshots/snapshot_rules.h"
 #include "tests/unit/controller/snapshot_zone.h"
 
 namespace bulkhead {

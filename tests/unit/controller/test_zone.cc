@@ -3,7 +3,7 @@
 #include <google/protobuf/text_format.h>
 #include <spdlog/spdlog.h>
 
-#include "controller/etcd_keys.h"
+#include "controller/state/etcd_keys.h"
 #include "protocol/kept_copy.h"
 #include "protocol/timing.h"
 

@@ -1,10 +1,10 @@
-#include "controller/volume_follower.h"
+#include "controller/volumes/volume_follower.h"
 
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "controller/etcd_keys.h"
-#include "controller/record_writer.h"
+#include "controller/state/etcd_keys.h"
+#include "controller/state/record_writer.h"
 #include "sim/sim_etcd.h"
 
 namespace bulkhead {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/awaited_servers.h"
+#include "controller/nodes/awaited_servers.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {

@@ -1,4 +1,4 @@
-#include "controller/zone_views.h"
+#include "controller/status/zone_views.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

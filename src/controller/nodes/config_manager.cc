@@ -1,0 +1,281 @@
+#include "controller/nodes/config_manager.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/injected_bug.h"
+#include "controller/nodes/removed_members.h"
+#include "controller/state/completion_counter.h"
+#include "controller/state/etcd_keys.h"
+#include "controller/status/event_recording.h"
+#include "controller/volumes/volume_policy.h"
+#include "protocol/segment_layout.h"
+#include "protocol/volume_operation.h"
+
+namespace bulkhead {
+namespace {
+
+using Priority = RecordWriter::Priority;
+
+// Senders repeat their proposals, so the rest can be dropped.
+constexpr std::size_t kMaxWaitingProposalCount = 4;
+
+}  // namespace
+
+ConfigManager::ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nodes)
+    : runtime_(runtime),
+      zone_(zone),
+      nodes_(nodes),
+      deferred_writer_(runtime, zone, std::bind_front(&ConfigManager::rewrite_record, this)),
+      tombstones_(runtime, zone, nodes) {}
+
+void ConfigManager::run_when_idle(VolumeId id, Callback callback) {
+  const auto iterator = changes_.find(id);
+  if (iterator == changes_.end()) return callback();
+  iterator->second.waiters.push_back(std::move(callback));
+}
+
+void ConfigManager::commit_record(pb::VolumeRecord record, Priority priority,
+                                  Callback on_published) {
+  const bool was_idle = changes_.try_emplace(VolumeId(record.volume_id())).second;
+  BULKHEAD_CHECK(was_idle, "volume {:016x} is already changing", record.volume_id());
+  BULKHEAD_CHECK(!record.is_unconfirmed(), "volume {:016x} is unconfirmed", record.volume_id());
+  // Every succession of a new pair's writers is recorded, so its first writer is a witness.
+  if (zone_.feature_level >= FeatureLevel::kLevel3 &&
+      zone_.volumes.find(VolumeId(record.volume_id())) == nullptr) {
+    record.set_min_witness_number(1);
+  }
+  record.set_version(record.version() + 1);
+  Etcd::Operation operation{get_volume_key(VolumeId(record.volume_id())),
+                            record.SerializeAsString()};
+  const VolumeId id(record.volume_id());
+  auto on_committed = [this, record = std::move(record),
+                       on_published = std::move(on_published)]() mutable {
+    handle_committed(std::move(record), std::move(on_published));
+  };
+  if (priority == Priority::kReconfiguration && deferred_writer_.has_backlog()) {
+    return deferred_writer_.write(id, std::move(operation.value), std::move(on_committed));
+  }
+  zone_.writer.write(priority, std::move(operation), std::move(on_committed));
+}
+
+// It counts as a change, so that it cannot overwrite a later one.
+void ConfigManager::rewrite_record(VolumeId id, Callback on_written) {
+  run_when_idle(id, [this, id, on_written = std::move(on_written)]() mutable {
+    const pb::VolumeRecord* record = zone_.volumes.find(id);
+    if (record == nullptr || record->is_deleted()) return on_written();
+    changes_.try_emplace(id).first->second.waiters.push_back(std::move(on_written));
+    zone_.writer.write(Priority::kBulk, {get_volume_key(id), record->SerializeAsString()},
+                       [this, id] { finish_change(id); });
+  });
+}
+
+void ConfigManager::handle_committed(pb::VolumeRecord record, Callback on_published) {
+  const VolumeId id(record.volume_id());
+  const pb::VolumeRecord* previous = zone_.volumes.find(id);
+  if (previous == nullptr || previous->primary_node_id() == record.primary_node_id() ||
+      is_bug_injected("skip_lease_wait")) {
+    return publish_record(std::move(record), std::move(on_published));
+  }
+  // The old primary may still be answering reads under its lease.
+  zone_.volumes.withhold(record);
+  nodes_.get_channel(NodeId(previous->primary_node_id()))
+      .fence(id, [this, record = std::move(record), on_published = std::move(on_published)](
+                     bool) mutable { publish_record(std::move(record), std::move(on_published)); });
+}
+
+void ConfigManager::publish_record(pb::VolumeRecord record, Callback on_published) {
+  const VolumeId id(record.volume_id());
+  if (const pb::VolumeRecord* previous = zone_.volumes.find(id)) {
+    for (const NodeId node_id :
+         {NodeId(previous->primary_node_id()), NodeId(previous->mirror_node_id())}) {
+      push_config(node_id, id);
+      if (!is_member(record, node_id)) zone_.nodes.get_node(node_id).conditions.erase(id);
+    }
+    push_config(NodeId(previous->retained_node_id()), id);
+  }
+  push_config(NodeId(record.primary_node_id()), id);
+  push_config(NodeId(record.mirror_node_id()), id);
+  if (record.is_deleted()) tombstones_.add_tombstone(record);
+  zone_.activity.update_pair(record);
+  const pb::VolumeRecord& published = zone_.volumes.publish(std::move(record));
+  for (Observer& observer : observers_) observer(published);
+  if (on_published) on_published();
+  finish_change(id);
+}
+
+// Any of these may start the next change; the rest then wait again.
+void ConfigManager::finish_change(VolumeId id) {
+  Change change = std::move(changes_.extract(id).mapped());
+  for (const auto& [sender_id, proposal] : change.proposals) handle_proposal(sender_id, proposal);
+  check_failover(id);
+  for (Callback& waiter : change.waiters) run_when_idle(id, std::move(waiter));
+}
+
+void ConfigManager::push_config(NodeId node_id, VolumeId id) {
+  if (zone_.nodes.find(node_id) != nullptr) nodes_.get_channel(node_id).push_config(id);
+}
+
+void ConfigManager::fence_segments(VolumeId id, Callback on_done) {
+  CompletionCounter fences(std::move(on_done));
+  // Unlike VolumeTable::list_segments(), this includes tombstones.
+  const pb::VolumeRecord* volume = zone_.volumes.find(id);
+  const std::uint64_t segment_count =
+      volume != nullptr && volume->has_layout() ? count_segments(volume->layout()) : 0;
+  for (std::uint64_t index = 0; index < segment_count; ++index) {
+    const pb::VolumeRecord* segment = zone_.volumes.find(id + index);
+    if (segment == nullptr) continue;
+    for (const NodeId node_id :
+         {NodeId(segment->primary_node_id()), NodeId(segment->mirror_node_id())}) {
+      if (zone_.nodes.find(node_id) == nullptr) continue;
+      nodes_.get_channel(node_id).fence(
+          VolumeId(segment->volume_id()),
+          [count_down = fences.add_callback()](bool) mutable { count_down(); });
+    }
+  }
+  fences.finish();
+}
+
+void ConfigManager::check_failover(VolumeId id) {
+  const pb::VolumeRecord* record = zone_.volumes.find(id);
+  if (record == nullptr || record->is_deleted() || record->is_unconfirmed() || is_changing(id))
+    return;
+  if (should_fail_over(id, zone_.nodes.get_node(NodeId(record->primary_node_id())),
+                       zone_.nodes.get_node(NodeId(record->mirror_node_id())))) {
+    commit_swap(*record);
+  }
+}
+
+void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& proposal) {
+  const VolumeId id(proposal.volume_id());
+  const pb::VolumeRecord* record = zone_.volumes.find(id);
+  if (record == nullptr || record->is_unconfirmed()) return;
+  if (const auto iterator = changes_.find(id); iterator != changes_.end()) {
+    auto& proposals = iterator->second.proposals;
+    if (proposals.size() < kMaxWaitingProposalCount) proposals.emplace_back(sender_id, proposal);
+    return;
+  }
+  // A complete candidate whose source has gone asks for a later epoch too.
+  const bool is_current =
+      proposal.epoch() == record->epoch() &&
+      (is_member(*record, sender_id) || proposal.kind() == pb::Proposal::UNSEAL);
+  if (record->is_deleted() || !(is_current || is_bug_injected("rebase_proposal"))) {
+    push_config(sender_id, id);
+    push_config(NodeId(proposal.candidate_node_id()), id);
+    return;
+  }
+  switch (proposal.kind()) {
+    case pb::Proposal::CUTOVER:
+      return commit_cutover(*record, sender_id, proposal);
+    case pb::Proposal::UNSEAL:
+      return commit_next_epoch(*record);
+    case pb::Proposal::RELEASE_RETAINED: {
+      pb::VolumeRecord released = *record;
+      released.clear_retained_node_id();
+      return commit_next_epoch(std::move(released));
+    }
+    case pb::Proposal::TAKE_OVER:
+      return handle_takeover(*record, sender_id);
+    case pb::Proposal::SUPERSEDE_WRITER: {
+      if (proposal.writer_number() <= record->min_witness_number())
+        return push_config(sender_id, id);
+      pb::VolumeRecord raised = *record;
+      raised.set_min_witness_number(proposal.writer_number());
+      return commit_record(std::move(raised), Priority::kRequest, {});
+    }
+    case pb::Proposal::SWAP_ROLES:
+      if (sender_id == record->primary_node_id() &&
+          !takeovers_.is_held_down(id, runtime_.get_time()) &&
+          can_become_primary(id, zone_.nodes.get_node(NodeId(record->mirror_node_id())))) {
+        commit_swap(*record);
+      }
+      return;
+    default:
+      return;
+  }
+}
+
+void ConfigManager::settle_proposals(NodeId sender_id, Callback on_settled) {
+  CompletionCounter cutovers(std::move(on_settled));
+  for (const VolumeId id : zone_.volumes.get_node_usage(sender_id).volume_ids) {
+    const auto found = changes_.find(id);
+    if (found == changes_.end()) continue;
+    Change& change = found->second;
+    std::erase_if(change.proposals, [&](const auto& entry) { return entry.first == sender_id; });
+    if (change.cutover_source_id == sender_id) change.waiters.push_back(cutovers.add_callback());
+  }
+  cutovers.finish();
+}
+
+void ConfigManager::commit_next_epoch(pb::VolumeRecord record, Callback on_published) {
+  record.set_epoch(record.epoch() + 1);
+  commit_record(std::move(record), Priority::kReconfiguration, std::move(on_published));
+}
+
+void ConfigManager::commit_swap(const pb::VolumeRecord& current,
+                                std::optional<pb::Event::Cause> cause) {
+  // The mirror has another history, and the primary applies a promotion only in its own epoch.
+  if (current.epoch() == current.history_id() &&
+      find_operation(current, pb::VolumeOperation::kPromotion) != nullptr) {
+    return;
+  }
+  pb::Event event =
+      make_replacement_event(zone_, pb::Event::FAILOVER, current, NodeId(current.mirror_node_id()),
+                             NodeId(current.primary_node_id()));
+  if (cause) event.set_cause(*cause);
+  pb::VolumeRecord record = current;
+  record.set_primary_node_id(current.mirror_node_id());
+  record.set_mirror_node_id(current.primary_node_id());
+  commit_next_epoch(std::move(record), [this, event] {
+    ++counters_.failover_count;
+    record_pair_event(zone_, event);
+  });
+}
+
+// A primary that is silent here too is left to the failure detector, which paces a mass failover.
+void ConfigManager::handle_takeover(const pb::VolumeRecord& current, NodeId sender_id) {
+  const VolumeId id(current.volume_id());
+  const NodeState& primary = zone_.nodes.get_node(NodeId(current.primary_node_id()));
+  if (sender_id != current.mirror_node_id() || !primary.is_up() ||
+      !can_take_over(id, primary, zone_.nodes.get_node(sender_id))) {
+    return;
+  }
+  takeovers_.record_takeover(id, runtime_.get_time());
+  // A client may notice a crash before the failure detector's verdict.
+  const bool is_connected = nodes_.get_channel(NodeId(current.primary_node_id())).is_open();
+  commit_swap(current, is_connected ? pb::Event::CLIENT_CUT_OFF : pb::Event::MEMBER_DOWN);
+}
+
+void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId source_id,
+                                   const pb::Proposal& proposal) {
+  const NodeId candidate_id(proposal.candidate_node_id());
+  if (candidate_id == source_id || !zone_.nodes.is_in_service(candidate_id)) {
+    // Only a later epoch lifts the source's seal.
+    return commit_next_epoch(current, [this, candidate_id, id = current.volume_id()] {
+      push_config(candidate_id, VolumeId(id));
+    });
+  }
+  pb::VolumeRecord record = current;
+  record.set_primary_node_id(source_id);
+  record.set_mirror_node_id(candidate_id);
+  record.set_were_replicas_created(true);
+  // An earlier retained replica has the blocks behind the earlier markers, so it stays.
+  if (!proposal.retains_removed_member() || is_member(record, NodeId(record.retained_node_id()))) {
+    record.clear_retained_node_id();
+  }
+  const NodeId removed_id = get_peer_id(current, source_id);
+  if (proposal.retains_removed_member() && record.retained_node_id() == 0 &&
+      removed_id != candidate_id) {
+    record.set_retained_node_id(removed_id);
+  }
+  record_removed_member(zone_, removed_id, record);
+  const pb::Event event =
+      make_replacement_event(zone_, pb::Event::COPY, current, candidate_id, removed_id);
+  commit_next_epoch(std::move(record), [this, event] {
+    ++counters_.cutover_count;
+    record_pair_event(zone_, event);
+  });
+  changes_.at(VolumeId(current.volume_id())).cutover_source_id = source_id;
+}
+
+}  // namespace bulkhead

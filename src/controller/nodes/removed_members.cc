@@ -1,0 +1,78 @@
+#include "controller/nodes/removed_members.h"
+
+#include <set>
+#include <string>
+
+namespace bulkhead {
+namespace {
+
+// A member of an older pair is of no use, because no history reaches back to it.
+constexpr std::size_t kMaxRemovedNodeCount = 24;
+
+std::vector<NodeId> list_recorded_holder_ids(const ZoneState& zone, const pb::VolumeRecord& pair) {
+  std::vector<NodeId> ids;
+  for (const NodeId id : convert_integers<NodeId>(pair.removed_node_ids())) {
+    const NodeState* node = zone.nodes.find(id);
+    if (node == nullptr || node->record.is_replaced() || is_member(pair, id)) continue;
+    if (!node->is_up() || node->kept_copies.contains(VolumeId(pair.volume_id()))) ids.push_back(id);
+  }
+  return ids;
+}
+
+// An earlier release records no removal, and a rebuild loses them. So a node that has been away
+// since either may keep a copy of any pair. One that has been back has reported its copies, of
+// which a later term knows only that there were some.
+bool may_keep_unrecorded_copy(const NodeState& node, VolumeId id) {
+  if (node.is_up() || node.record.is_replaced()) return false;
+  return node.record.is_unreported() ||
+         to_feature_level(node.record.description().supported_feature_level()) <
+             FeatureLevel::kLevel3 ||
+         node.kept_copies.contains(id) ||
+         (node.record.has_nonmember_replicas() && node.kept_copies.empty());
+}
+
+}  // namespace
+
+std::vector<NodeId> list_possible_holder_ids(const ZoneState& zone, const pb::VolumeRecord& pair) {
+  std::vector<NodeId> ids = list_recorded_holder_ids(zone, pair);
+  // Nobody has been removed from a pair in its first epoch.
+  if (pair.epoch() <= 1) return ids;
+  for (const auto& [id, node] : zone.nodes.get_nodes()) {
+    if (may_keep_unrecorded_copy(node, VolumeId(pair.volume_id())) && !is_member(pair, id) &&
+        std::ranges::count(ids, id) == 0) {
+      ids.push_back(id);
+    }
+  }
+  if (zone.is_rebuild_unaccepted) ids.push_back(kUnknownNodeId);
+  return ids;
+}
+
+void record_removed_member(const ZoneState& zone, NodeId removed_id, pb::VolumeRecord& pair) {
+  std::vector<NodeId> ids = list_recorded_holder_ids(zone, pair);
+  std::erase(ids, removed_id);
+  if (ids.size() == kMaxRemovedNodeCount) ids.erase(ids.begin());
+  ids.push_back(removed_id);
+  pair.mutable_removed_node_ids()->Assign(ids.begin(), ids.end());
+}
+
+void add_absent_former_members(const ZoneState& zone, VolumeId first_id, VolumeId end_id,
+                               pb::Volume& volume) {
+  std::set<std::string> names;
+  for (const auto& [node_id, node] : zone.nodes.get_nodes()) {
+    for (auto count = node.bad_block_counts.lower_bound(first_id);
+         count != node.bad_block_counts.end() && count->first < end_id; ++count) {
+      const pb::VolumeRecord* pair = zone.volumes.find(count->first);
+      if (pair == nullptr || !is_member(*pair, node_id)) continue;
+      for (const NodeId id : list_possible_holder_ids(zone, *pair)) {
+        if (id == kUnknownNodeId) {
+          names.emplace();
+        } else if (!zone.nodes.find(id)->is_up()) {
+          names.insert(zone.nodes.get_server_name(id));
+        }
+      }
+    }
+  }
+  for (const std::string& name : names) volume.add_absent_former_members(name);
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,84 @@
+#include "controller/space/node_space_table.h"
+
+namespace bulkhead {
+namespace {
+
+std::uint64_t add_signed_bytes(std::uint64_t byte_count, std::int64_t added_bytes) {
+  return std::max<std::int64_t>(static_cast<std::int64_t>(byte_count) + added_bytes, 0);
+}
+
+}  // namespace
+
+void NodeSpaceTable::apply_heartbeat(NodeId node_id, const pb::Heartbeat& heartbeat,
+                                     bool is_first) {
+  if (is_first) {
+    for (const VolumeId id : std::exchange(nodes_[node_id], {}).member_ids)
+      members_.erase({id, node_id});
+  }
+  if (!heartbeat.has_space()) return;
+  nodes_[node_id].report.emplace(heartbeat.space()).clear_changed_members();
+  for (const pb::SpaceReport::Member& usage : heartbeat.space().changed_members()) {
+    const VolumeId id(usage.volume_id());
+    set_member(id, node_id, members_[{id, node_id}], usage.extra_releasable_bytes());
+    if (usage.extra_releasable_bytes() != 0) {
+      nodes_[node_id].member_ids.insert(id);
+    } else {
+      nodes_[node_id].member_ids.erase(id);
+      members_.erase({id, node_id});
+    }
+  }
+}
+
+void NodeSpaceTable::update_pair(VolumeId id) {
+  for (auto entry = members_.lower_bound({id, NodeId()});
+       entry != members_.end() && entry->first.first == id; ++entry) {
+    set_member(id, entry->first.second, entry->second, entry->second.extra_bytes);
+  }
+}
+
+void NodeSpaceTable::set_member(VolumeId id, NodeId node_id, Member& member,
+                                std::int64_t extra_bytes) {
+  Node& node = nodes_[node_id];
+  const auto add_to_sums = [&](int sign) {
+    if (member.state == PairState::kSoftDeleted)
+      node.soft_deleted_bytes += sign * member.extra_bytes;
+    if (member.state == PairState::kPurged) node.purged_bytes += sign * member.extra_bytes;
+  };
+  add_to_sums(-1);
+  member = {extra_bytes, PairState::kLive};
+  if (const pb::VolumeRecord* pair = volumes_.find(id); pair != nullptr && pair->is_deleted()) {
+    member.state = PairState::kPurged;
+  } else if (pair != nullptr && is_soft_deleted(*pair) && is_member(*pair, node_id)) {
+    member.state = PairState::kSoftDeleted;
+  }
+  add_to_sums(1);
+}
+
+NodeSpaceTable::NodeSpace NodeSpaceTable::get_node_space(NodeId node_id) const {
+  const auto entry = nodes_.find(node_id);
+  if (entry == nodes_.end() || !entry->second.report) return {};
+  const Node& node = entry->second;
+  const pb::SpaceReport& report = *node.report;
+  return {.unrecorded_bytes = add_signed_bytes(report.unrecorded_bytes(), -node.purged_bytes),
+          .extra_purgeable_bytes =
+              node.soft_deleted_bytes + static_cast<std::int64_t>(report.shared_purgeable_bytes()),
+          .shared_purgeable_bytes = report.shared_purgeable_bytes(),
+          .lacking_bytes = report.lacking_bytes()};
+}
+
+std::vector<VolumeId> NodeSpaceTable::list_blocked_fetches(NodeId node_id) const {
+  std::vector<VolumeId> ids;
+  const auto entry = nodes_.find(node_id);
+  if (entry == nodes_.end() || !entry->second.report) return ids;
+  for (const std::uint64_t id : entry->second.report->blocked_fetch_ids()) ids.emplace_back(id);
+  return ids;
+}
+
+std::uint64_t NodeSpaceTable::get_releasable_bytes(const pb::VolumeRecord& pair,
+                                                   NodeId node_id) const {
+  const auto entry = members_.find({VolumeId(pair.volume_id()), node_id});
+  return add_signed_bytes(get_allocated_size(pair.size_bytes()),
+                          entry != members_.end() ? entry->second.extra_bytes : 0);
+}
+
+}  // namespace bulkhead

@@ -1,0 +1,78 @@
+#include "controller/state/deferred_writer.h"
+
+#include "controller/state/completion_counter.h"
+#include "controller/state/etcd_keys.h"
+
+namespace bulkhead {
+namespace {
+
+using Priority = RecordWriter::Priority;
+
+constexpr std::size_t kMaxBatchBytes = 128 * kKiB;
+// The rewrites would slow the rest of the storm.
+constexpr Duration kRewriteDelay = std::chrono::seconds(5);
+
+}  // namespace
+
+DeferredWriter::DeferredWriter(Runtime& runtime, ZoneState& zone, Rewriter rewrite_record)
+    : runtime_(runtime),
+      zone_(zone),
+      rewrite_record_(std::move(rewrite_record)),
+      commit_timer_(runtime),
+      rewrite_timer_(runtime) {
+  schedule_rewrites();
+}
+
+bool DeferredWriter::has_backlog() const {
+  return zone_.writer.get_queue_size(Priority::kReconfiguration) >= zone_.backlog_queue_size;
+}
+
+void DeferredWriter::write(VolumeId id, std::string record, Callback on_committed) {
+  batch_bytes_ += record.size();
+  batch_.add_records(std::move(record));
+  batch_ids_.push_back(id);
+  batch_callbacks_.push_back(std::move(on_committed));
+  if (batch_bytes_ >= kMaxBatchBytes) return commit_batch();
+  if (!commit_timer_.is_pending())
+    commit_timer_.start(Duration::zero(), [this] { commit_batch(); });
+}
+
+void DeferredWriter::commit_batch() {
+  commit_timer_.stop();
+  batch_bytes_ = 0;
+  const std::string key = fmt::format("{}{:016x}", kDeferredPrefix, runtime_.get_random());
+  zone_.writer.write(Priority::kReconfiguration,
+                     {key, std::exchange(batch_, {}).SerializeAsString()},
+                     [this, key, ids = std::exchange(batch_ids_, {}),
+                      callbacks = std::exchange(batch_callbacks_, {})]() mutable {
+                       zone_.deferred_batches.push_back({key, std::move(ids)});
+                       schedule_rewrites();
+                       for (Callback& callback : callbacks) callback();
+                     });
+}
+
+void DeferredWriter::schedule_rewrites() {
+  if (zone_.deferred_batches.empty() || std::exchange(is_rewriting_, true)) return;
+  rewrite_timer_.start(kRewriteDelay, [this] { rewrite_next_records(); });
+}
+
+// One transaction at a time, because a volume cannot fail over while its key is being written.
+void DeferredWriter::rewrite_next_records() {
+  is_rewriting_ = !zone_.deferred_batches.empty();
+  if (!is_rewriting_) return;
+  auto& [key, ids] = zone_.deferred_batches.front();
+  CompletionCounter counter(
+      [this] { rewrite_timer_.start(Duration::zero(), [this] { rewrite_next_records(); }); });
+  if (ids.empty()) {
+    zone_.writer.write(Priority::kBulk, {.key = key, .is_delete = true}, counter.add_callback());
+    zone_.deferred_batches.pop_front();
+  } else {
+    for (std::size_t count = 0; count < RecordWriter::kBatchSize && !ids.empty(); ++count) {
+      rewrite_record_(ids.back(), counter.add_callback());
+      ids.pop_back();
+    }
+  }
+  counter.finish();
+}
+
+}  // namespace bulkhead

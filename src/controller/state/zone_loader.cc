@@ -1,0 +1,109 @@
+#include "controller/state/zone_loader.h"
+
+#include "controller/state/completion_counter.h"
+#include "controller/state/etcd_keys.h"
+#include "coordination/feature_level_monitor.h"
+
+namespace bulkhead {
+
+ZoneLoader::ZoneLoader(Etcd& etcd, std::unique_ptr<VolumeFollower> follower, ZoneState& zone,
+                       absl::AnyInvocable<void(Status)> on_done)
+    : etcd_(etcd), follower_(std::move(follower)), zone_(zone), on_done_(std::move(on_done)) {
+  // The format comes first.
+  read_prefix(kControllerPrefix, &ZoneLoader::load_controller_entry, [this] {
+    CompletionCounter counter([this] { store_missing_keys(); });
+    read_prefix(kRevocationPrefix, &ZoneLoader::load_revocation, counter.add_callback());
+    read_prefix(kNodePrefix, &ZoneLoader::load_node, counter.add_callback());
+    follower_->take_table([this, on_read = counter.add_callback()](VolumeTable table) mutable {
+      zone_.volumes = std::move(table);
+      read_prefix(kDeferredPrefix, &ZoneLoader::load_deferred_batch, std::move(on_read));
+    });
+    counter.finish();
+  });
+}
+
+void ZoneLoader::read_prefix(const std::string& prefix, EntryLoader load_entry, Callback on_read) {
+  readers_.push_back(std::make_unique<PrefixReader>(
+      etcd_, prefix,
+      [this, load_entry](const Etcd::Entry& entry) { return (this->*load_entry)(entry); },
+      [this, on_read = std::move(on_read)](Status status) mutable {
+        status.ok() ? on_read() : finish(std::move(status));
+      }));
+}
+
+void ZoneLoader::store_missing_keys() {
+  CompletionCounter counter([this] { finish(Status()); });
+  const auto store_key = [&](const char* key, std::string value) {
+    zone_.writer.write(RecordWriter::Priority::kReconfiguration, {key, std::move(value)},
+                       counter.add_callback());
+  };
+  if (zone_.format_revision == 0) store_key(kFormatKey, format_feature_level(zone_.feature_level));
+  if (!has_identity_) store_key(kZoneIdentityKey, zone_.identity.SerializeAsString());
+  counter.finish();
+}
+
+void ZoneLoader::finish(Status status) {
+  readers_.clear();
+  follower_.reset();
+  on_done_(std::move(status));
+}
+
+Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
+  if (entry.key == kFormatKey) {
+    zone_.format_revision = entry.mod_revision;
+    BULKHEAD_ASSIGN_OR_RETURN(level, parse_format(entry.value));
+    zone_.feature_level = zone_.required_feature_level = level;
+  }
+  if (entry.key == kRebuildKey) load_rebuild_scope(entry.value);
+  if (entry.key == kUnacceptedKey) zone_.is_rebuild_unaccepted = true;
+  if (entry.key == kZoneIdentityKey) return check_identity(entry);
+  if (entry.key == kDefaultLayoutKey && !zone_.default_layout.ParseFromString(entry.value)) {
+    return make_malformed_key_error(entry.key);
+  }
+  if (entry.key.starts_with(kWriteSlotPrefix)) zone_.writer.load_slot(entry);
+  return {};
+}
+
+void ZoneLoader::load_rebuild_scope(const std::string& value) {
+  zone_.needs_rebuild = true;
+  zone_.is_rebuild_resumed = value == kResumedRebuild;
+  if (pb::ControlRebuild request;
+      value.starts_with(kRequestedRebuild) &&
+      request.ParseFromString(value.substr(std::string_view(kRequestedRebuild).size()))) {
+    zone_.is_rebuild_resumed = request.action() != pb::ControlRebuild::START;
+    zone_.rebuild_request = std::move(request);
+  }
+}
+
+Status ZoneLoader::check_identity(const Etcd::Entry& entry) {
+  pb::ZoneIdentity identity;
+  if (!identity.ParseFromString(entry.value)) return make_malformed_key_error(entry.key);
+  has_identity_ = true;
+  return check_zone_identity("etcd's content", identity, zone_.identity);
+}
+
+Status ZoneLoader::load_revocation(const Etcd::Entry& entry) {
+  pb::Revocation revocation;
+  if (!revocation.ParseFromString(entry.value)) return make_malformed_key_error(entry.key);
+  zone_.revocations.load_revocation(revocation);
+  return {};
+}
+
+Status ZoneLoader::load_deferred_batch(const Etcd::Entry& entry) {
+  BULKHEAD_ASSIGN_OR_RETURN(records, parse_deferred_batch(entry.key, entry.value));
+  zone_.deferred_batches.push_back({.key = entry.key});
+  for (pb::VolumeRecord& record : records) {
+    zone_.deferred_batches.back().volume_ids.push_back(VolumeId(record.volume_id()));
+    zone_.volumes.publish_if_later(std::move(record));
+  }
+  return {};
+}
+
+Status ZoneLoader::load_node(const Etcd::Entry& entry) {
+  pb::NodeRecord record;
+  if (!record.ParseFromString(entry.value)) return make_malformed_key_error(entry.key);
+  zone_.nodes.load_record(std::move(record));
+  return {};
+}
+
+}  // namespace bulkhead

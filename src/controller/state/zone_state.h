@@ -1,0 +1,79 @@
+#pragma once
+
+#include "controller/rebuild/hint_table.h"
+#include "controller/snapshots/snapshot_table.h"
+#include "controller/snapshots/snapshot_usage_table.h"
+#include "controller/state/node_table.h"
+#include "controller/state/notice_list.h"
+#include "controller/state/record_writer.h"
+#include "controller/state/revocation_set.h"
+#include "controller/state/volume_table.h"
+#include "controller/status/activity_table.h"
+#include "controller/status/event_log.h"
+#include "controller/status/stall_table.h"
+#include "protocol/feature_level.h"
+
+namespace bulkhead {
+
+// One leader's copy of the zone's records. No one else writes them during its term.
+struct ZoneState {
+  ZoneState(Runtime& runtime, Etcd& etcd, Etcd::Condition fence, Callback on_fenced)
+      : writer(runtime, etcd, std::move(fence), std::move(on_fenced)),
+        nodes(writer),
+        revocations(writer),
+        notices(runtime),
+        stalls(runtime),
+        activity(runtime),
+        events(runtime, etcd, writer) {}
+
+  // Whether a volume without a record may be on a server that has not reported.
+  [[nodiscard]] bool may_lack_volumes() const {
+    return is_rebuild_unaccepted || nodes.find_unreported_node() != nullptr ||
+           nodes.get_nodes().empty();
+  }
+
+  // Whether the node's replicas serve nobody before a controller has given them their configs. An
+  // operator vouches for a disk that was replaced or removed.
+  [[nodiscard]] bool has_stopped(NodeId id) const {
+    const NodeState* node = nodes.find(id);
+    if (node == nullptr) return false;
+    const pb::NodeRecord& record = node->record;
+    // A server of an earlier level rejoins its peers on a timeout.
+    return record.is_replaced() || (feature_level >= FeatureLevel::kLevel3 &&
+                                    !record.is_unreported() && record.exited_incarnation() != 0 &&
+                                    record.exited_incarnation() == record.issued_incarnation());
+  }
+
+  struct DeferredBatch {
+    std::string key;
+    std::vector<VolumeId> volume_ids;  // Those whose own keys may be outdated.
+  };
+
+  RecordWriter writer;
+  NodeTable nodes;
+  VolumeTable volumes;
+  HintTable hints;
+  RevocationSet revocations;
+  NoticeList notices;
+  StallTable stalls;
+  ActivityTable activity;
+  EventLog events;
+  SnapshotTable snapshots;
+  SnapshotUsageTable snapshot_usages{volumes};
+  std::string name;
+  pb::ZoneIdentity identity;
+  pb::DefaultLayout default_layout;
+  FeatureLevel feature_level = kNewestFeatureLevel;  // The committed one.
+  // What a node must support. It is above `feature_level` while that is being raised.
+  FeatureLevel required_feature_level = kNewestFeatureLevel;
+  std::deque<DeferredBatch> deferred_batches;
+  std::size_t backlog_queue_size = 0;       // See ControllerOptions.
+  std::uint64_t max_clones_per_holder = 1;  // Likewise.
+  std::int64_t format_revision = 0;         // Of kFormatKey when it was loaded; 0 if it was absent.
+  bool needs_rebuild = false;
+  bool is_rebuild_resumed = false;  // See kResumedRebuild.
+  std::optional<pb::ControlRebuild> rebuild_request;
+  bool is_rebuild_unaccepted = false;  // See kUnacceptedKey.
+};
+
+}  // namespace bulkhead
