@@ -12,10 +12,11 @@ enum class FeatureLevel : std::uint32_t {
   kLevel1 = 1,  // Programs of this level do not state it.
   kLevel2 = 2,
   kLevel3 = 3,
+  kLevel4 = 4,
 };
 
 // The level that this program supports, and at which a new zone starts.
-inline constexpr FeatureLevel kNewestFeatureLevel = FeatureLevel::kLevel3;
+inline constexpr FeatureLevel kNewestFeatureLevel = FeatureLevel::kLevel4;
 
 constexpr std::uint32_t to_number(FeatureLevel level) { return static_cast<std::uint32_t>(level); }
 

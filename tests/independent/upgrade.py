@@ -18,7 +18,7 @@ from independent.writer_faults import run_pending_fence_episode
 
 # The order of docs/operations.md.
 ROLES = ("controller", "placement", "server", "api", "agent")
-FEATURE_LEVEL = 3
+FEATURE_LEVEL = 4
 
 
 def upgrade_process(name: str, program: Path, testbed: Testbed, generator: random.Random) -> None:
