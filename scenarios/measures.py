@@ -13,7 +13,7 @@ from typing import Any
 from scenarios.monitor import CounterSample, ZoneSample
 
 GUEST_TIMEOUT_SECONDS = 30
-# Of src/controller/status/event_log.h: an event's allocation, its pointer and its index, and the capacity.
+# Of event_log.h: an event's allocation, its pointer and its index, and the capacity.
 EVENT_BYTES = 80 + 8 + 8
 MAX_EVENT_COUNT = 256 * 2048
 
