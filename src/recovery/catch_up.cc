@@ -269,7 +269,8 @@ void CatchUp::handle_write(NodeId sender, const PeerChannel* relay, const pb::Pe
   std::optional<Buffer> data = assemble_write(replica->get_id(), write, payload);
   if (!data) return;
   // The next sync brings it again, unless this member has been replaced by then.
-  if (!write.has_snapshot_record() && !replicas_.make_room_for_write(*replica, range)) return;
+  if (!write.has_snapshot_record() && !replicas_.get_space().make_room_for_write(*replica, range))
+    return;
   if (is_bug_injected("catch_up_without_data")) data = Buffer();
   // A block has been repaired meanwhile. After the next sync, the sender asks for its content.
   if (!append_write(*replica, write, *std::move(data))) return replicas_.unpair_replica(*replica);

@@ -106,7 +106,7 @@ bool CopySource::is_reusing_data() const {
 bool CopySource::is_obsolete() const {
   const Replica* replica = find_replica();
   if (replica == nullptr || !replica->has_peer(NodeId(grant_.replaced_node_id())) ||
-      !context_.replicas.is_trusted(*replica)) {
+      !context_.replicas.get_trust().is_trusted(*replica)) {
     return true;
   }
   if (replica->has_peer(get_target_node_id()) && !replica->is_peer_unusable()) return true;
@@ -228,7 +228,8 @@ void CopySource::finish_copy(Replica& replica) {
 }
 
 void CopySource::begin_copy(Replica& replica) {
-  BULKHEAD_CHECK(!sender_ && context_.replicas.is_trusted(replica), "pair {:016x}", pair_id_);
+  BULKHEAD_CHECK(!sender_ && context_.replicas.get_trust().is_trusted(replica), "pair {:016x}",
+                 pair_id_);
   if (!has_grant() || !link_->is_connected()) return;
   const Time now = context_.runtime.get_time();
   if (now < retry_at_) return schedule_step(retry_at_ - now);
@@ -257,7 +258,7 @@ void CopySource::begin_copy(Replica& replica) {
     remirror.set_has_bad_blocks(replica.get_bad_block_count() > 0 ||
                                 (replica.get_record().may_hold_missing_blocks() &&
                                  begin.last_sequence() > begin.committed_sequence()));
-    remirror.set_is_peer_lost(context_.replicas.is_peer_lost(replica));
+    remirror.set_is_peer_lost(context_.replicas.get_trust().is_peer_lost(replica));
     const std::vector<std::uint64_t> cut_ids =
         context_.replicas.get_snapshots().list_cut_ids(pair_id_, /*includes_damaged=*/false);
     remirror.mutable_cut_ids()->Add(cut_ids.begin(), cut_ids.end());
@@ -493,8 +494,8 @@ bool CopySource::wait_for_repairs(const Replica& replica) {
 }
 
 void CopySource::seal_epoch(Replica& replica) {
-  BULKHEAD_CHECK(state_ == State::kCopying && context_.replicas.is_trusted(replica), "pair {:016x}",
-                 pair_id_);
+  BULKHEAD_CHECK(state_ == State::kCopying && context_.replicas.get_trust().is_trusted(replica),
+                 "pair {:016x}", pair_id_);
   if (is_reusing_data() && !is_bug_injected("skip_audit"))
     context_.replicas.set_audit(replica, pb::AUDIT_READING);
   sealed_epoch_ = replica.get_epoch();
@@ -524,7 +525,8 @@ void CopySource::handle_message(const pb::PeerMessage& message, Buffer payload) 
   if (state_ == State::kIdle || is_obsolete()) return;
   if (message.has_copy_failure()) {
     failure_ = message.copy_failure();
-    context_.replicas.require_sequence(*find_replica(), Sequence(message.required_sequence()));
+    context_.replicas.get_trust().require_sequence(*find_replica(),
+                                                   Sequence(message.required_sequence()));
     return restart_copy(kRetryDelay);
   }
   if (message.has_chunk_list() && is_list_requested_)

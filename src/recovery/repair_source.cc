@@ -39,7 +39,8 @@ BlockMatch match_request(const Store& store, ReplicaTable& replicas, NodeId send
   }
   if (message.has_fetch_block()) {
     // A later write reaches the requester by itself, with its sequence number.
-    const bool is_current = replica->has_peer(sender) && replicas.has_no_known_loss(*replica) &&
+    const bool is_current = replica->has_peer(sender) &&
+                            replicas.get_trust().has_no_known_loss(*replica) &&
                             replica->get_epoch() == request.epoch() &&
                             replica->get_stored().last_sequence >= request.committed_sequence();
     const bool has_later_write = request.has_last_sequence() &&

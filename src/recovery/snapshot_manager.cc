@@ -198,7 +198,8 @@ std::vector<pb::Member> SnapshotManager::list_holders(PairId id, const Goal& goa
   if (goal.origin && context_.store.find_replica(id) != nullptr)
     return {goal.origin->holders().begin(), goal.origin->holders().end()};
   const Replica* replica = replicas_.find_replica(id);
-  if (replica == nullptr || !replicas_.is_trusted(*replica) || replica->is_undersized()) return {};
+  if (replica == nullptr || !replicas_.get_trust().is_trusted(*replica) || replica->is_undersized())
+    return {};
   std::vector<pb::Member> holders{replica->get_peer()};
   std::ranges::copy(replica->get_former_members(), std::back_inserter(holders));
   return holders;
@@ -235,7 +236,7 @@ void SnapshotManager::start_fetches() {
       goal.instance = replica->get_instance();
       if (!replica->has_peer(NodeId(holder.node_id()))) former_member_epoch = replica->get_epoch();
     }
-    goal.fetch_space_bytes = replicas_.compute_unreserved_bytes();
+    goal.fetch_space_bytes = replicas_.get_space().compute_unreserved_bytes();
     fetches_.try_emplace(id, context_, id,
                          *missing[goal.attempt_number / holders.size() % missing.size()],
                          links_.acquire_link(holder), former_member_epoch,
@@ -246,7 +247,7 @@ void SnapshotManager::start_fetches() {
 void SnapshotManager::wait_for_space(PairId id, Time deadline) {
   Goal& goal = goals_.at(id);
   goal.retry_timer.start(kFetchSpacePollInterval, [this, id, deadline, &goal] {
-    if (replicas_.compute_unreserved_bytes() <= goal.fetch_space_bytes &&
+    if (replicas_.get_space().compute_unreserved_bytes() <= goal.fetch_space_bytes &&
         context_.runtime.get_time() < deadline && !list_missing(id, goal).empty()) {
       return wait_for_space(id, deadline);
     }

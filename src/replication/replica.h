@@ -20,7 +20,7 @@ namespace bulkhead {
 // former member straight back to a usable member.
 enum class ReplicaRole { kPrimary, kMirror, kCandidate, kFormerMember };
 // What is known of a replica's acknowledged writes ("Restarts and old disks" in
-// docs/replication.md). See ReplicaTable::is_trusted() for those that may serve or be copied alone.
+// docs/replication.md). See TrustTracker::is_trusted() for those that may serve or be copied alone.
 enum class Integrity {
   kProven,      // It has all of them.
   kPresumed,    // It has restarted, and nothing says that its disk has lost any.
@@ -160,6 +160,9 @@ class Replica {
     return role_ == ReplicaRole::kCandidate ||
            (is_member() && record_.is_partial() && record_.has_copy_progress());
   }
+  [[nodiscard]] bool is_incomplete_candidate() const {
+    return record_.is_candidate() && record_.completed_epoch() == 0;
+  }
   // Such a candidate is never deleted. When its copy ends, it is a former member again.
   [[nodiscard]] bool is_needed_candidate() const {
     return role_ == ReplicaRole::kCandidate &&
@@ -292,6 +295,7 @@ class Replica {
 
  private:
   friend class ReplicaTable;
+  friend class TrustTracker;
 
   // What lasts from one sync until the pair breaks.
   struct Pairing {

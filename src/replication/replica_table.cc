@@ -16,41 +16,26 @@ namespace {
 // A crash of a copy's target loses the progress of this long.
 constexpr Duration kProgressSaveDelay = std::chrono::milliseconds(200);
 
-constexpr Duration kAllocationRetryInterval = std::chrono::seconds(1);
 // After its start, a copy waits this long for a target that has not registered.
 constexpr Duration kMaxRegistrationWait = std::chrono::seconds(5);
 
 using Cause = DisposalFacts::Cause;
 
-}  // namespace
-
-bool ReplicaTable::is_incomplete_candidate(const Replica& replica) {
-  return replica.get_record().is_candidate() && replica.get_record().completed_epoch() == 0;
+pb::Substitutes& get_current_substitutes(pb::ReplicaRecord& record) {
+  pb::Substitutes& substitutes = *record.mutable_substitutes();
+  if (substitutes.cutover_epoch() != record.cutover_epoch()) substitutes.Clear();
+  substitutes.set_cutover_epoch(record.cutover_epoch());
+  return substitutes;
 }
+
+}  // namespace
 
 ReplicaTable::ReplicaTable(Runtime& runtime, Store& store,
                            absl::AnyInvocable<void(PairId)> on_change)
     : runtime_(runtime),
       store_(store),
       node_id_(store.get_node_id()),
-      on_change_(std::move(on_change)),
-      change_timer_(runtime),
-      allocation_timer_(runtime),
-      progress_timer_(runtime) {
-  store_.set_eviction_handler([this] {
-    if (evict_one_candidate(Eviction::kStandbys)) return;
-    // The rows of a candidate that only waits for its reservation belong to the members too.
-    for (const auto& [rank, id] : list_victims(Eviction::kAllCandidates, PairId())) {
-      if (!store_.find_replica(id)->is_reserved &&
-          try_delete_replica(*find_replica(id), Cause::kEviction))
-        return;
-    }
-  });
-  store_.set_pool_handlers(
-      {.describe_evictable_space = [this] { return describe_evictable_space(); },
-       .evict_replica = [this] { return evict_one_candidate(Eviction::kStandbys); },
-       .retry_allocations = [this] { retry_allocations(); }});
-}
+      on_change_(std::move(on_change)) {}
 
 Status ReplicaTable::load_replicas() {
   const std::optional<LogDamage> damage = store_.get_log_damage();
@@ -76,7 +61,7 @@ Status ReplicaTable::load_replicas() {
     replica.is_checked_ = is_bug_injected("skip_startup_check");
     delete_unneeded_preserved_head(replica);
     recover_snapshot_record(replica);
-    resize_replica(replica, Eviction::kNone);
+    space_.resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
     if (damage && damage->affects(id) && !is_bug_injected("trust_damaged_log")) {
       spdlog::warn("volume {}: a damaged log batch was dropped; this replica is unverified",
@@ -110,17 +95,6 @@ Replica* ReplicaTable::find_pairing(PairId id, std::uint64_t pairing_id) {
   return is_current ? replica : nullptr;
 }
 
-const pb::VolumeConfig* ReplicaTable::find_missing_replica(PairId id) const {
-  const auto found = missing_replicas_.find(id);
-  return found == missing_replicas_.end() ? nullptr : &found->second;
-}
-
-std::vector<PairId> ReplicaTable::list_undersized_ids() const {
-  std::vector<PairId> ids(undersized_ids_.begin(), undersized_ids_.end());
-  for (const auto& [id, config] : missing_replicas_) ids.push_back(id);
-  return ids;
-}
-
 void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource source) {
   const PairId id(config.volume_id());
   if (const Status status = check_config_size(config); !status.ok()) {
@@ -131,10 +105,7 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
   Replica* replica = find_replica(id);
   if (replica == nullptr) {
     if (source != ConfigSource::kController) return;
-    if (missing_replicas_.erase(id) != 0) {
-      if (!is_named_by(config)) store_.mark_request_abandoned();
-      notify_change(id);
-    }
+    space_.remove_missing_replica(config);
     if (is_named_by(config)) create_member(config);
     return;
   }
@@ -152,7 +123,7 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
     return;
   }
   // An old disk may hold an incomplete standby that has since become a member.
-  if (is_named_by(config) && !try_reserve_replica(id, Eviction::kAllCandidates)) {
+  if (is_named_by(config) && !space_.try_reserve_replica(id, Eviction::kAllCandidates)) {
     BULKHEAD_CHECK(try_delete_replica(*replica, Cause::kEviction), "pair {:016x}", id);
     return apply_config(config, source);
   }
@@ -166,16 +137,15 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   record.mutable_history()->set_history_id(config.history_id());
   record.set_writer_id(0);
   // A first member without a replica has acknowledged no write, unless its disk was rolled back.
-  record.set_is_suspect(was_rolled_back_ || config.were_replicas_created());
-  if (const auto replica = create_replica(record, Eviction::kAllCandidates); replica.ok()) {
-    // Nobody may have noticed a rollback, but a volume that was never attached is surely blank.
-    (*replica)->has_proof_ = !may_have_lost_replicas_ || config.attachment_number() == 0;
-  } else {
-    missing_replicas_[PairId(config.volume_id())] = config;
-    if (!allocation_timer_.is_pending())
-      allocation_timer_.start(kAllocationRetryInterval, [this] { retry_allocations(); });
-    notify_change(PairId(config.volume_id()));
-  }
+  record.set_is_suspect(trust_.was_rolled_back() || config.were_replicas_created());
+  const Status status = space_.allocate(config.size_bytes(), Eviction::kAllCandidates,
+                                        [&] { return create_stored_replica(record); });
+  if (!status.ok()) return space_.add_missing_replica(config);
+  Replica& replica = index_replica(record);
+  save_record(replica);
+  space_.resize_replica(replica, Eviction::kAllCandidates);
+  // Nobody may have noticed a rollback, but a volume that was never attached is surely blank.
+  replica.has_proof_ = !trust_.may_have_lost_replicas() || config.attachment_number() == 0;
 }
 
 void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& config) {
@@ -187,15 +157,12 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   if (replica.is_former_member() && config.retained_node_id() != 0) {
     replica.record_.set_may_hold_missing_blocks(true);
   }
-  if (!replica.is_cached()) cached_ids_.erase(replica.get_id());
   // A promoted copy has no peer that could commit its last writes.
   if (replica.get_record().history().history_id() > history_id) {
     commit_writes(replica, replica.get_stored().last_sequence);
   }
   save_record(replica);
-  resize_replica(replica, replica.is_member() ? Eviction::kAllCandidates : Eviction::kCaches);
-  // Nothing tells this shard when another one frees the space, so it has to poll.
-  if (undersized_ids_.contains(replica.get_id())) schedule_allocations();
+  space_.follow_config(replica);
 
   if (is_new_epoch || !replica.is_intact() || was_undersized || replica.is_undersized()) {
     unpair_replica(replica);
@@ -268,7 +235,8 @@ void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Rea
   const bool is_marker = !content.bad_blocks.empty();
   const bool fits_all_images = !replica.has_inherited_marks() &&
                                (is_marker || replica.get_integrity() == Integrity::kProven);
-  if ((!fits_all_images || is_marker) && make_room_for_write(replica, {offset, kBlockSize})) {
+  if ((!fits_all_images || is_marker) &&
+      space_.make_room_for_write(replica, {offset, kBlockSize})) {
     store_.install_blocks(replica.get_id(), offset, std::move(content), version);
   } else if (fits_all_images) {
     store_.repair_blocks(replica.get_id(), offset, std::move(content));
@@ -278,6 +246,18 @@ void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Rea
 
 void ReplicaTable::adopt_write_origin(Replica& replica, const pb::WriteOrigin& origin) {
   *replica.record_.mutable_write_origin() = origin;
+  save_record(replica);
+}
+
+void ReplicaTable::record_sent_substitute(Replica& replica, Sequence sequence) {
+  pb::Substitutes& substitutes = get_current_substitutes(replica.record_);
+  if (sequence <= substitutes.sent_sequence()) return;
+  substitutes.set_sent_sequence(sequence);
+  save_record(replica);
+}
+
+void ReplicaTable::record_received_substitute(Replica& replica, Sequence sequence) {
+  get_current_substitutes(replica.record_).set_received_sequence(sequence);
   save_record(replica);
 }
 
@@ -389,20 +369,14 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   const bool is_standby = begin.is_standby();
   BULKHEAD_RETURN_IF_ERROR(check_config_size(config));
   // The stored witnesses assume that a node joins no pair between a stop and a registration.
-  if (!is_disk_verified_ && runtime_.get_time() - started_at_ > kMaxRegistrationWait)
+  if (!trust_.is_disk_verified() && runtime_.get_time() - started_at_ > kMaxRegistrationWait)
     return absl::FailedPreconditionError("this node has not reached a controller");
-  if (!is_disk_verified_ || has_left_pairs_) {
+  if (!trust_.is_disk_verified() || trust_.has_left_pairs()) {
     return absl::UnavailableError("this node is starting or stopping");
   }
   apply_config(config, ConfigSource::kPeer);
   if (is_named_by(config)) return prepare_stale_member(source_id, begin);
-  const bool is_evictable =
-      is_standby && config.placement_rules().standby() != pb::PlacementRules::RESERVED;
-  const Eviction eviction = is_evictable ? Eviction::kCaches : Eviction::kStandbys;
-  if (is_evictable && find_replica(id) == nullptr)
-    store_.request_cache_eviction(config.size_bytes());
-  if (is_evictable && !make_room_for_standby())
-    return absl::ResourceExhaustedError("no unused space for a standby");
+  BULKHEAD_RETURN_IF_ERROR(space_.admit_copy(begin));
   // A cutover that an unused copy has not heard of may have been its own. It was then a member, and
   // may hold blocks that the source has lost, so it must be released like any former member.
   if (const Replica* held = find_replica(id);
@@ -422,24 +396,18 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     BULKHEAD_RETURN_IF_ERROR(prepare_former_member(*held, source_id, begin));
   }
   Replica* replica = find_replica(id);
-  if (missing_replicas_.contains(id) ||
-      (replica != nullptr && !is_incomplete_candidate(*replica))) {
+  if (space_.find_missing_replica(id) != nullptr ||
+      (replica != nullptr && !replica->is_incomplete_candidate())) {
     return make_error(StatusCode::kFailedPrecondition, "this node holds volume {}",
                       format_volume_id(PairId(config.volume_id())));
   }
-  // A source of feature level 1 seals without beginning its standby again as a candidate.
-  const bool is_reserved = !is_evictable || !begin.has_last_sequence();
+  pb::ReplicaRecord record;
+  *record.mutable_config() = config;
+  record.set_is_candidate(true);
+  BULKHEAD_RETURN_IF_ERROR(space_.allocate_candidate(record, begin));
   if (replica == nullptr) {
-    pb::ReplicaRecord record;
-    *record.mutable_config() = config;
-    record.set_is_candidate(true);
-    BULKHEAD_ASSIGN_OR_RETURN(created, is_reserved ? create_replica(record, eviction)
-                                                   : create_unreserved_replica(record));
-    replica = created;
-  }
-  if (is_reserved && !try_reserve_replica(id, eviction)) {
-    return make_error(StatusCode::kResourceExhausted, "no space to reserve volume {}",
-                      format_volume_id(id));
+    replica = &index_replica(record);
+    save_record(*replica);
   }
   if (replica->get_record().has_kept_blocks())
     replica->follow_source(source_id, PairHistory(begin.history()));
@@ -450,20 +418,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
       store_.count_unshared_rows(id, kPreservedHeadId) == 0) {
     store_.delete_snapshot({id, kPreservedHeadId});
   }
-  // A former member's copy that still has snapshots keeps its reservation.
-  if (!is_reserved) store_.set_replica_reserved(id, false).IgnoreError();
-  resize_replica(*replica, eviction);
-  if (replica->get_stored().size < get_reserved_size(config)) {
-    return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",
-                      format_volume_id(replica->get_id()));
-  }
-  store_.request_free_bytes(begin.pinned_bytes() -
-                            std::min(begin.pinned_bytes(), store_.get_pinned_bytes(id)));
-  if (compute_reserved_bytes() - store_.get_pinned_bytes(id) + begin.pinned_bytes() >
-      store_.get_capacity()) {
-    return make_error(StatusCode::kResourceExhausted, "no space for the snapshots of volume {}",
-                      format_volume_id(id));
-  }
+  BULKHEAD_RETURN_IF_ERROR(space_.fit_candidate(*replica, begin));
   return replica;
 }
 
@@ -483,7 +438,6 @@ Status ReplicaTable::resume_candidate(Replica& replica, const pb::BeginCopy& beg
   record.clear_is_suspect();
   record.clear_is_unverified();
   if (begin.has_history()) replica.set_history(PairHistory(begin.history()));
-  cached_ids_.erase(replica.get_id());
   save_record(replica);
   clear_sequence(replica.get_id());
   return {};
@@ -537,23 +491,17 @@ void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
 
 void ReplicaTable::cache_candidate(PairId id) {
   Replica* replica = find_replica(id);
-  if (replica == nullptr || !is_incomplete_candidate(*replica)) return;
+  if (replica == nullptr || !replica->is_incomplete_candidate()) return;
   if (replica->is_needed_candidate() || replica->get_watermarks().get_highest() == 0)
     return evict_candidate(id);
   replica->record_.set_is_cached(true);
   replica->record_.set_is_standby(false);
-  cached_ids_.insert(id);
   save_record(*replica);
-}
-
-void ReplicaTable::index_standby(const Replica& replica) {
-  standby_ids_.erase(replica.get_id());
-  if (replica.is_evictable_standby()) standby_ids_.insert(replica.get_id());
 }
 
 void ReplicaTable::evict_candidate(PairId id) {
   Replica* replica = find_replica(id);
-  if (replica == nullptr || !is_incomplete_candidate(*replica) ||
+  if (replica == nullptr || !replica->is_incomplete_candidate() ||
       try_delete_replica(*replica, Cause::kEviction)) {
     return;
   }
@@ -566,7 +514,7 @@ void ReplicaTable::notify_change(PairId id) {
   if (change_timer_.is_pending()) return;
   change_timer_.start(Duration::zero(), [this] {
     for (const PairId changed_id : std::exchange(changed_ids_, {})) {
-      update_stored_witnesses(changed_id);
+      trust_.update_stored_witnesses(changed_id);
       on_change_(changed_id);
     }
   });
@@ -578,83 +526,12 @@ Replica& ReplicaTable::index_replica(const pb::ReplicaRecord& record) {
                                                      *store_.find_replica(id), runtime_.get_time());
   BULKHEAD_CHECK(is_new, "pair {:016x} has a replica already", id);
   Replica& replica = entry->second;
-  replica.is_checked_ = !has_left_pairs_;
+  replica.is_checked_ = !trust_.has_left_pairs();
   replica_index_[id] = &replica;
-  if (replica.is_cached()) cached_ids_.insert(id);
-  index_standby(replica);
+  space_.index_replica(replica);
   snapshots_.load_pair(id, record.config().origin().cut_id());
   notify_change(id);
   return replica;
-}
-
-Result<Replica*> ReplicaTable::create_replica(pb::ReplicaRecord record, Eviction eviction) {
-  Status status;
-  do {
-    status = create_stored_replica(record);
-  } while (absl::IsResourceExhausted(status) &&
-           evict_for_allocation(record.config().size_bytes(), eviction));
-  BULKHEAD_RETURN_IF_ERROR(status);
-  Replica& replica = index_replica(record);
-  save_record(replica);
-  resize_replica(replica, eviction);
-  return &replica;
-}
-
-// It starts small, because the pool would evict other shards' standbys to reserve its whole size.
-Result<Replica*> ReplicaTable::create_unreserved_replica(const pb::ReplicaRecord& record) {
-  const PairId id(record.config().volume_id());
-  const std::uint64_t size = record.config().size_bytes();
-  if (compute_unreserved_bytes() < size) {
-    return make_error(StatusCode::kResourceExhausted, "no space to reserve volume {} later",
-                      format_volume_id(id));
-  }
-  const std::uint64_t initial_size = std::min(size, get_provisioned_size(size, false));
-  Status status;
-  do {
-    status = store_.create_replica(id, initial_size, encode_record(record));
-  } while (absl::IsResourceExhausted(status) &&
-           evict_for_allocation(initial_size, Eviction::kCaches));
-  BULKHEAD_RETURN_IF_ERROR(status);
-  store_.set_replica_reserved(id, false).IgnoreError();
-  Replica& replica = index_replica(record);
-  save_record(replica);
-  resize_replica(replica, Eviction::kCaches);
-  return &replica;
-}
-
-void ReplicaTable::resize_replica(Replica& replica, Eviction eviction) {
-  const std::uint64_t size = get_reserved_size(replica.get_config());
-  if (undersized_ids_.erase(replica.get_id()) != 0 &&
-      (!replica.is_member() || replica.get_stored().size >= size)) {
-    store_.mark_request_abandoned();
-    notify_change(replica.get_id());
-  }
-  if (replica.is_former_member() || replica.is_cached()) return;
-  if (replica.get_stored().size >= size) {
-    // Releases the reservation of a resize that has failed.
-    const std::uint64_t old_size = replica.get_stored().size;
-    store_.shrink_replica(replica.get_id(), size);
-    if (replica.get_stored().size < old_size) schedule_allocations();
-    return;
-  }
-
-  while (!store_.grow_replica(replica.get_id(), size).ok()) {
-    if (!is_awaiting_space() &&
-        evict_for_allocation(size - replica.get_stored().size, eviction, replica.get_id())) {
-      continue;
-    }
-    if (replica.is_member()) undersized_ids_.insert(replica.get_id());
-    return;
-  }
-  notify_change(replica.get_id());
-}
-
-void ReplicaTable::set_volume_available(PairId id, bool is_available) {
-  if (is_available) {
-    unavailable_ids_.erase(id);
-  } else if (find_replica(id) != nullptr) {
-    unavailable_ids_.insert(id);
-  }
 }
 
 bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
@@ -676,17 +553,13 @@ bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
     convert_to_candidate(replica, std::move(progress), /*has_needed_snapshots=*/false);
   }
   notify_change(id);
-  schedule_allocations();
+  space_.schedule_allocations();
   return true;
 }
 
 void ReplicaTable::erase_replica(PairId id) {
-  if (undersized_ids_.erase(id) != 0) store_.mark_request_abandoned();
-  unavailable_ids_.erase(id);
-  cached_ids_.erase(id);
+  space_.forget_replica(id);
   snapshots_.forget_pair(id);
-  standby_ids_.erase(id);
-  promotion_times_.erase(id);
   replica_index_.erase(id);
   replicas_.erase(id);
 }
@@ -709,28 +582,8 @@ void ReplicaTable::convert_to_candidate(const Replica& replica, pb::CopyProgress
   clear_sequence(id);
 }
 
-void ReplicaTable::schedule_allocations() {
-  if (missing_replicas_.empty() && undersized_ids_.empty()) return;
-  allocation_timer_.start(Duration::zero(), [this] { retry_allocations(); });
-}
-
-void ReplicaTable::retry_allocations() {
-  for (const PairId id : std::exchange(undersized_ids_, {})) {
-    Replica* replica = find_replica(id);
-    if (replica == nullptr || !replica->is_member()) continue;
-    const bool was_undersized = replica->is_undersized();
-    resize_replica(*replica, Eviction::kAllCandidates);
-    // The next sync tells the peer.
-    if (was_undersized && !replica->is_undersized()) unpair_replica(*replica);
-  }
-  for (const auto& [id, config] : std::exchange(missing_replicas_, {})) create_member(config);
-  // Pinned bytes fall in the background, and other shards' replicas become evictable.
-  if (!missing_replicas_.empty() || !undersized_ids_.empty())
-    allocation_timer_.start(kAllocationRetryInterval, [this] { retry_allocations(); });
-}
-
 void ReplicaTable::save_record(Replica& replica) {
-  index_standby(replica);
+  space_.index_replica(replica);
   store_.set_replica_metadata(replica.get_id(),
                               encode_record(replica.get_record(), replica.get_stored().size));
   delete_unneeded_preserved_head(replica);

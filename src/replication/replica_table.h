@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <vector>
@@ -12,6 +11,8 @@
 #include "replication/replica.h"
 #include "replication/set_aside_copies.h"
 #include "replication/snapshot_index.h"
+#include "replication/space_manager.h"
+#include "replication/trust_tracker.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -35,31 +36,13 @@ class ReplicaTable {
   // Null unless the replica is still in the pairing `pairing_id`.
   Replica* find_pairing(PairId id, std::uint64_t pairing_id);
   std::map<PairId, Replica>& get_replicas() { return replicas_; }
-  // The config of a volume that names this node, but for which there was no space; or null.
-  [[nodiscard]] const pb::VolumeConfig* find_missing_replica(PairId id) const;
-
-  // The members that lack space for get_reserved_size(), or for any replica.
-  [[nodiscard]] std::vector<PairId> list_undersized_ids() const;
-
-  // Whether the replica holds every acknowledged write, so that it may serve or be copied alone.
-  [[nodiscard]] bool is_trusted(const Replica& replica) const;
-  // Whether it is a member that is trusted, or lacks only a witness.
-  [[nodiscard]] bool has_no_known_loss(const Replica& replica) const;
-  // Records the controller's check of this disk, and of all configs but those of `unconfirmed_ids`.
-  void set_disk_verified(bool is_rolled_back, const absl::flat_hash_set<PairId>& unconfirmed_ids);
-  // Call once a registration's configs are applied: later volumes are new, and lost nothing.
-  // Returns whether a replica for which there is no space yet may have been lost in a rollback.
-  bool settle_rollback();
-  // Call if settle_rollback() returned true in an earlier process.
-  void inherit_rollback() { was_rolled_back_ = true; }
-  [[nodiscard]] bool is_disk_verified() const { return is_disk_verified_; }
-  // Ends every pairing for good, so that no later write is acknowledged with this node.
-  void leave_pairs();
-  // Call after leave_pairs(). See ReplicaRecord.stopped_incarnation.
-  void record_clean_stop(std::uint64_t incarnation);
+  [[nodiscard]] SpaceManager& get_space() { return space_; }
+  [[nodiscard]] const SpaceManager& get_space() const { return space_; }
+  [[nodiscard]] TrustTracker& get_trust() { return trust_; }
+  [[nodiscard]] const TrustTracker& get_trust() const { return trust_; }
 
   void apply_config(const pb::VolumeConfig& config, ConfigSource source);
-  // Appends the next write. Empty `data` zeroes the range. Requires make_room_for_write().
+  // Appends the next write. Empty `data` zeroes the range. See SpaceManager for its space.
   void append_write(Replica& replica, ByteRange range, Buffer data,
                     std::vector<std::uint64_t> bad_blocks = {});
   // `version` is that of the block's chunk afterwards.
@@ -93,21 +76,7 @@ class ReplicaTable {
   // The unreserved space that check_revert() requires.
   [[nodiscard]] std::uint64_t compute_revert_bytes(const Replica& replica,
                                                    const pb::SnapshotRecord& record) const;
-  // Both return whether the store has the free bytes, and evict caches and standbys for them.
-  bool make_room(std::uint64_t byte_count, PairId spared_id = PairId());
-  bool make_room_for_write(const Replica& replica, ByteRange range);
 
-  // Evidence about a member, from its client or its peer.
-  // The write `sequence` has been acknowledged. A member that lacks it becomes suspect.
-  void require_sequence(Replica& replica, Sequence sequence);
-  // No acknowledged write follows its last one. Does not clear a suspicion.
-  void verify_replica(Replica& replica);
-  // Its peer has lost its data, so no better replica can return. It serves without proof.
-  void waive_witness(Replica& replica);
-  // Both take the controller's word; see Registered.
-  void set_previous_incarnation(std::uint64_t incarnation) { previous_incarnation_ = incarnation; }
-  void record_absent_peers(const google::protobuf::RepeatedPtrField<pb::AbsentNode>& peers);
-  [[nodiscard]] bool is_peer_lost(const Replica& member) const;
   // See PairHistory::prove_cutovers().
   void prove_cutovers(Replica& replica, const PairHistory::WriterReport& report);
 
@@ -139,9 +108,6 @@ class ReplicaTable {
   // The copies with writes that the members lacked, which tombstones have deleted in this process.
   [[nodiscard]] std::uint64_t get_purged_copy_count() const { return purged_copy_count_; }
 
-  // Whether an allocation that has just failed may succeed soon; see Store::request_free_bytes().
-  [[nodiscard]] bool is_awaiting_space() const { return store_.is_awaiting_space(); }
-
   // Returns the existing candidate, a new one, or the stale member that the copy is to rebuild.
   // Fails with kResourceExhausted, with
   // kFailedPrecondition if the node holds another replica of the volume that it must keep, or with
@@ -157,34 +123,20 @@ class ReplicaTable {
   // may be the last copy, and is kept like a former member.
   void evict_candidate(PairId id);
   void cache_candidate(PairId id);
-  // Copies of unavailable volumes are evicted last.
-  void set_volume_available(PairId id, bool is_available);
-  [[nodiscard]] bool is_volume_available(PairId id) const { return !unavailable_ids_.contains(id); }
-  [[nodiscard]] const absl::btree_set<PairId>& get_cached_ids() const { return cached_ids_; }
-  // The space that cannot be freed by evicting cached copies and standbys.
-  [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
-  // What no shard of the disk has reserved.
-  [[nodiscard]] std::uint64_t compute_unreserved_bytes() const;
-  // The part of the reserved space that holds no data, and that standbys may use meanwhile.
-  [[nodiscard]] std::uint64_t compute_unwritten_bytes() const;
-  // Call before each message for an evictable standby, which must not evict itself or another.
-  [[nodiscard]] bool make_room_for_standby();
-  // Of a sparse file's file system. Evicts caches and standbys if that is nearly full.
-  void set_file_system_free_bytes(std::uint64_t byte_count);
 
   void notify_change(PairId id);
 
+  // For SpaceManager and TrustTracker.
+  void create_member(const pb::VolumeConfig& config);
+  void save_record(Replica& replica);
+  // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`. The
+  // data of a released former member stays, as a cached copy.
+  bool try_delete_replica(Replica& replica, DisposalFacts::Cause cause);
+
  private:
-  // Each includes the earlier ones.
-  enum class Eviction { kNone, kCaches, kStandbys, kAllCandidates };
+  using Eviction = SpaceManager::Eviction;
 
-  // The order of eviction: whether the volume is unavailable, and the kind of the copy.
-  using EvictionRank = std::pair<bool, Eviction>;
-
-  static bool is_incomplete_candidate(const Replica& replica);
   Replica& index_replica(const pb::ReplicaRecord& record);
-  Result<Replica*> create_replica(pb::ReplicaRecord record, Eviction eviction);
-  Result<Replica*> create_unreserved_replica(const pb::ReplicaRecord& record);
   // Marks the record stale if it is a clone's first member, and the node lacks the origin.
   Status create_stored_replica(pb::ReplicaRecord& record);
   pb::SnapshotRefusal cut_snapshot(const Replica& replica, const pb::SnapshotRecord& record);
@@ -192,23 +144,7 @@ class ReplicaTable {
   void recover_snapshot_record(Replica& replica);
   void handle_snapshot_change(PairId id);
   void import_markers(Replica& replica);
-  void create_member(const pb::VolumeConfig& config);
   void update_config(Replica& replica, const pb::VolumeConfig& config);
-  void resize_replica(Replica& replica, Eviction eviction);
-  bool try_reserve_replica(PairId id, Eviction eviction);
-  void index_standby(const Replica& replica);
-  [[nodiscard]] std::vector<PairId> list_evictable_ids() const;
-  [[nodiscard]] std::optional<EvictionRank> rank_victim(const Replica& replica) const;
-  [[nodiscard]] std::vector<std::pair<EvictionRank, PairId>> list_victims(Eviction eviction,
-                                                                          PairId spared_id) const;
-  [[nodiscard]] EvictableSpace describe_evictable_space() const;
-  bool evict_one_candidate(Eviction eviction, PairId spared_id = PairId());
-  // Likewise, but keeps a copy of an unavailable volume unless `byte_count` bytes can become free.
-  bool evict_for_allocation(std::uint64_t byte_count, Eviction eviction,
-                            PairId spared_id = PairId());
-  // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`. The
-  // data of a released former member stays, as a cached copy.
-  bool try_delete_replica(Replica& replica, DisposalFacts::Cause cause);
   // Makes a former member a candidate that keeps the snapshots that a member lacks, which likewise
   // invalidates it.
   bool try_release_head(const Replica& former_member, DisposalFacts::Cause cause);
@@ -232,13 +168,6 @@ class ReplicaTable {
                             const std::optional<pb::KeptBlocks>& kept_blocks = std::nullopt);
   Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
   void clear_sequence(PairId id);
-  // Verifies the replica by the witnesses in its record, and records a stop of its peer there.
-  void update_stored_witnesses(PairId id);
-  void set_checked(Replica& replica, bool is_checked);
-
-  void schedule_allocations();
-  void retry_allocations();
-  void save_record(Replica& replica);
   [[nodiscard]] bool is_named_by(const pb::VolumeConfig& config) const;
 
   Runtime& runtime_;
@@ -249,31 +178,16 @@ class ReplicaTable {
   SnapshotIndex snapshots_{store_, [this](PairId id) { handle_snapshot_change(id); }};
   SetAsideCopies set_aside_copies_{runtime_, store_};
   absl::flat_hash_map<PairId, Replica*> replica_index_;
-  std::map<PairId, pb::VolumeConfig> missing_replicas_;
-  absl::btree_set<PairId> undersized_ids_;
+  SpaceManager space_{runtime_, store_, *this};
+  TrustTracker trust_{*this};
   absl::btree_set<PairId> changed_ids_;
-  absl::btree_set<PairId> cached_ids_;
-  absl::btree_set<PairId> standby_ids_;      // The evictable ones.
-  absl::btree_set<PairId> unavailable_ids_;  // Of replicas that are not members.
   absl::btree_set<PairId> unsaved_progress_ids_;
-  // When each of those standbys last asked the pool for its reservation.
-  absl::flat_hash_map<PairId, Time> promotion_times_;
-  std::uint64_t file_system_free_bytes_ = UINT64_MAX;
   std::uint64_t last_instance_ = 0;
   std::uint64_t purged_copy_count_ = 0;
   bool reuses_kept_copies_ = false;
   const Time started_at_ = runtime_.get_time();
-  bool is_disk_verified_ = false;
-  bool was_rolled_back_ = false;
-  // Whether a member that it creates may be one that an earlier process had, and its disk has lost.
-  bool may_have_lost_replicas_ = true;
-  bool has_left_pairs_ = false;
-  std::uint64_t previous_incarnation_ = 0;
-  // The last news of each. A statement stays a witness for this process if the peer returns.
-  absl::flat_hash_map<NodeId, pb::AbsentNode> absent_peers_;
-  Timer change_timer_;
-  Timer allocation_timer_;
-  Timer progress_timer_;
+  Timer change_timer_{runtime_};
+  Timer progress_timer_{runtime_};
 };
 
 }  // namespace bulkhead

@@ -75,7 +75,7 @@ bool ReplicaTable::append_snapshot_record(Replica& replica, const pb::SnapshotRe
     store_.shrink_replica(id, replica.get_config().size_bytes());
     replica.snapshot_refusal_ = cut_snapshot(replica, record);
     if (replica.get_stored().size < reserved_size && !store_.grow_replica(id, reserved_size).ok())
-      resize_replica(replica, Eviction::kAllCandidates);
+      space_.resize_replica(replica, Eviction::kAllCandidates);
   }
   // A refusal takes its sequence number too.
   if (replica.get_stored().last_sequence < record.sequence()) store_.write_zeros(id, {});
@@ -106,8 +106,8 @@ pb::SnapshotRefusal ReplicaTable::check_revert(const Replica& replica,
   const SnapshotId snapshot_id(record.snapshot_id());
   if (snapshot_id != 0 && !snapshots_.holds_cut({replica.get_id(), snapshot_id}, record.cut_id()))
     return pb::SNAPSHOT_NOT_HELD;
-  return make_room(compute_revert_bytes(replica, record)) ? pb::SNAPSHOT_NOT_REFUSED
-                                                          : pb::SNAPSHOT_NO_SPACE;
+  return space_.make_room(compute_revert_bytes(replica, record)) ? pb::SNAPSHOT_NOT_REFUSED
+                                                                 : pb::SNAPSHOT_NO_SPACE;
 }
 
 std::uint64_t ReplicaTable::compute_revert_bytes(const Replica& replica,
@@ -168,7 +168,7 @@ bool ReplicaTable::try_release_head(const Replica& former_member, DisposalFacts:
 // Without a watermark, the copy replaces every chunk that the snapshots share.
 bool ReplicaTable::has_room_beside_snapshots(PairId id, const pb::CopyProgress& progress) const {
   return !progress.watermarks().empty() ||
-         compute_reserved_bytes() + store_.get_stored_bytes(id) <=
+         space_.compute_reserved_bytes() + store_.get_stored_bytes(id) <=
              store_.get_capacity() + store_.compute_snapshot_sizes(id).unshared_bytes;
 }
 
@@ -176,7 +176,7 @@ void ReplicaTable::handle_snapshot_change(PairId id) {
   if (Replica* replica = find_replica(id))
     replica->cut_ids_ = snapshots_.list_cut_ids(id, /*includes_damaged=*/true);
   notify_change(id);
-  if (store_.get_pinned_bytes() > 0) schedule_allocations();
+  if (store_.get_pinned_bytes() > 0) space_.schedule_allocations();
 }
 
 }  // namespace bulkhead

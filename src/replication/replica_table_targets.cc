@@ -84,7 +84,7 @@ Status ReplicaTable::reuse_former_member(Replica& replica, NodeId source_id,
   const bool may_hold_missing_blocks =
       facts.may_hold_missing_blocks || begin.remirror().has_bad_blocks();
   if (store_.find_snapshot({id, kPreservedHeadId}) != nullptr &&
-      needs_preserved_head(replica, source_id, begin) && !make_room(kChunkSize, id)) {
+      needs_preserved_head(replica, source_id, begin) && !space_.make_room(kChunkSize, id)) {
     return absl::ResourceExhaustedError("no space for a copy beside the kept blocks");
   }
   spdlog::warn("volume {}: a re-mirror begins on this former member, which keeps its blocks",
@@ -168,9 +168,9 @@ Status ReplicaTable::set_replica_aside(const Replica& replica, SnapshotId snapsh
   if (set_aside_copies_.has_copy(replica)) return {};
   const std::uint64_t byte_count = set_aside_copies_.compute_needed_bytes(replica);
   // The store cannot clone a standby that has no reservation.
-  if (compute_unreserved_bytes() < byte_count ||
-      !try_reserve_replica(replica.get_id(), Eviction::kStandbys) ||
-      !make_room(byte_count, replica.get_id()) ||
+  if (space_.compute_unreserved_bytes() < byte_count ||
+      !space_.try_reserve_replica(replica.get_id(), Eviction::kStandbys) ||
+      !space_.make_room(byte_count, replica.get_id()) ||
       !set_aside_copies_.add_copy(replica, snapshot_id).ok()) {
     return make_error(StatusCode::kResourceExhausted, "no space to set aside a copy of volume {}",
                       format_volume_id(replica.get_id()));
@@ -193,7 +193,7 @@ void ReplicaTable::release_set_aside_blocks(PairId id) {
                 !replica->needs_former_members();
   if (!is_unneeded || !set_aside_copies_.delete_block_copies(id)) return;
   notify_change(id);
-  schedule_allocations();
+  space_.schedule_allocations();
 }
 
 Result<Replica*> ReplicaTable::prepare_stale_member(NodeId source_id, const pb::BeginCopy& begin) {
@@ -264,7 +264,7 @@ void ReplicaTable::discard_set_aside_copy(PairId id) {
                format_volume_id(id));
   set_aside_copies_.delete_copy(id);
   notify_change(id);
-  schedule_allocations();
+  space_.schedule_allocations();
 }
 
 void ReplicaTable::purge_set_aside_copies(PairId id) {
@@ -272,7 +272,7 @@ void ReplicaTable::purge_set_aside_copies(PairId id) {
     if (copy->has_own_writes()) record_purged_copy(id, copy->last_sequence);
     set_aside_copies_.delete_copy(id);
     notify_change(id);
-    schedule_allocations();
+    space_.schedule_allocations();
   }
 }
 

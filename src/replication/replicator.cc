@@ -196,7 +196,7 @@ void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer p
     }
     space_.consume_grant(*replica, write.pinned_bytes());
     // It may hold snapshots that the primary lacks. It is then replaced like a lost member.
-    if (!replicas_.make_room_for_write(*replica, {write.offset(), write.length()}))
+    if (!replicas_.get_space().make_room_for_write(*replica, {write.offset(), write.length()}))
       return replicas_.unpair_replica(*replica);
     unflushed_tickets_.push_back(get_flow(*replica)->start_mirrored_write(
         payload.size(), write.is_hot(), runtime_.get_time()));

@@ -74,7 +74,7 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_own_revert(
   }
   account.revert_request = {record.revert_number(), own_bytes, runtime_.get_time()};
   if (refusal != pb::SNAPSHOT_NO_SPACE && other_bytes == 0) return refusal;
-  const std::uint64_t unreserved_bytes = replicas_.compute_unreserved_bytes();
+  const std::uint64_t unreserved_bytes = replicas_.get_space().compute_unreserved_bytes();
   if (own_bytes + other_bytes > unreserved_bytes) {
     account.revert_lacking_bytes = own_bytes + other_bytes - unreserved_bytes;
     return pb::SNAPSHOT_NO_SPACE;
@@ -150,7 +150,8 @@ std::uint64_t SnapshotSpace::compute_needed_bytes(std::uint64_t byte_count) cons
 bool SnapshotSpace::make_room_for_pinning(std::uint64_t byte_count) {
   const std::uint64_t needed_bytes = compute_needed_bytes(byte_count);
   if (store_.get_free_bytes() >= needed_bytes) return true;
-  if (replicas_.compute_unreserved_bytes() >= needed_bytes) return make_room(byte_count);
+  if (replicas_.get_space().compute_unreserved_bytes() >= needed_bytes)
+    return make_room(byte_count);
   // A request for a grant ahead of need delays no write.
   if (byte_count > 0) {
     const Time now = runtime_.get_time();
@@ -174,11 +175,12 @@ std::uint64_t SnapshotSpace::compute_lacking_bytes() const {
   const std::vector<std::uint64_t> sizes = list_refused_sizes();
   if (sizes.empty()) return 0;
   const std::uint64_t needed_bytes = compute_needed_bytes(sizes.front());
-  return needed_bytes - std::min(needed_bytes, replicas_.compute_unreserved_bytes());
+  return needed_bytes - std::min(needed_bytes, replicas_.get_space().compute_unreserved_bytes());
 }
 
 bool SnapshotSpace::admits_snapshot() const {
-  return replicas_.compute_unreserved_bytes() >= get_capacity_part(kSnapshotRefusalPercent);
+  return replicas_.get_space().compute_unreserved_bytes() >=
+         get_capacity_part(kSnapshotRefusalPercent);
 }
 
 void SnapshotSpace::set_fetch_blocked(PairId id, bool is_blocked) {
@@ -191,7 +193,7 @@ bool SnapshotSpace::is_low() const {
   const std::vector<std::uint64_t> sizes = list_refused_sizes();
   const std::uint64_t needed_bytes = std::max(
       get_capacity_part(kLowSpacePercent), sizes.empty() ? 0 : compute_needed_bytes(sizes.back()));
-  std::uint64_t available_bytes = replicas_.compute_unreserved_bytes();
+  std::uint64_t available_bytes = replicas_.get_space().compute_unreserved_bytes();
   if (available_bytes >= needed_bytes) return false;
   const bool awaits_releases =
       sizes.empty() || runtime_.get_time() - refusing_since_ < kMaxReleaseWait;

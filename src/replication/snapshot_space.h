@@ -29,7 +29,7 @@ class SnapshotSpace {
 
   // Whether the node has `byte_count` bytes that are not set aside. It evicts caches for them.
   bool make_room(std::uint64_t byte_count) {
-    return byte_count == 0 || replicas_.make_room(byte_count + set_aside_bytes_);
+    return byte_count == 0 || replicas_.get_space().make_room(byte_count + set_aside_bytes_);
   }
   // False while the disk's unreserved space is low.
   [[nodiscard]] bool admits_snapshot() const;

@@ -100,13 +100,14 @@ ClientService::Access ClientService::compare_credentials(const Replica& replica,
 ClientService::Access ClientService::check_access(const Replica& replica,
                                                   const pb::Open& open) const {
   const Access access = compare_credentials(replica, open);
-  const bool is_doubtful = access == Access::kSuperseded && !context_.replicas.is_trusted(replica);
+  const bool is_doubtful =
+      access == Access::kSuperseded && !context_.replicas.get_trust().is_trusted(replica);
   return is_doubtful ? Access::kNotYetKnown : access;
 }
 
 // A degraded primary without a lease can prove nothing, so its clients should look elsewhere.
 bool ClientService::can_serve(const Replica& replica) const {
-  return replica.is_primary() && context_.replicas.is_trusted(replica) &&
+  return replica.is_primary() && context_.replicas.get_trust().is_trusted(replica) &&
          (!replica.is_degraded() ||
           context_.proofs.lease.covers_volume(replica.get_id(), context_.runtime.get_time()) ||
           is_bug_injected("skip_primary_proof"));
@@ -128,7 +129,7 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   }
   // The client of a later epoch may count the writes of a pair that this node has left.
   if (open.epoch() > replica.get_epoch() || open.acknowledged_sequence() == 0) return;
-  context_.replicas.require_sequence(replica, Sequence(open.acknowledged_sequence()));
+  context_.replicas.get_trust().require_sequence(replica, Sequence(open.acknowledged_sequence()));
   // A damaged batch may have held a write that another client has read, or that client's number.
   if (replica.get_record().is_unverified() || may_have_other_writer(replica, open)) return;
   // The client is the only writer. While it takes another node for the primary, it may yet receive
@@ -140,7 +141,7 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   // min_witness_number, any client that has a number may have been superseded.
   const std::uint64_t min_number = replica.get_config().min_witness_number();
   if (!open.has_writer_number() || (min_number != 0 && open.writer_number() >= min_number))
-    context_.replicas.verify_replica(replica);
+    context_.replicas.get_trust().verify_replica(replica);
 }
 
 // Any write after the client's acknowledged_sequence is its own. None can follow `open` before this

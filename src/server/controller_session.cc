@@ -55,7 +55,7 @@ Status ControllerSession::start() {
     store_.set_node_metadata(durable_state_.SerializeAsString());
   }
   state_ = durable_state_;
-  if (durable_state_.has_unreplaced_losses()) replicas_.inherit_rollback();
+  if (durable_state_.has_unreplaced_losses()) replicas_.get_trust().inherit_rollback();
   link_.start();
   return {};
 }
@@ -81,7 +81,7 @@ void ControllerSession::send_registration(bool includes_configs) {
     *registration.mutable_deleted_volume_ids() = state_.deleted_volume_ids();
   }
   *registration.mutable_hints() = state_.hints();
-  registration.set_is_restart(!replicas_.is_disk_verified());
+  registration.set_is_restart(!replicas_.get_trust().is_disk_verified());
   for (const auto& [id, replica] : replicas_.get_replicas()) {
     registered_instance_ = std::max(registered_instance_, replica.get_instance());
     registration.add_volume_ids(id);
@@ -139,9 +139,9 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   if (registered.is_rolled_back()) {
     spdlog::warn("this disk is older than the controller has seen it; its replicas are suspect");
   }
-  replicas_.set_previous_incarnation(registered.previous_incarnation());
-  replicas_.record_absent_peers(registered.absent_peers());
-  replicas_.set_disk_verified(registered.is_rolled_back(), lease_.excluded_volume_ids);
+  replicas_.get_trust().set_previous_incarnation(registered.previous_incarnation());
+  replicas_.get_trust().record_absent_peers(registered.absent_peers());
+  replicas_.get_trust().set_disk_verified(registered.is_rolled_back(), lease_.excluded_volume_ids);
   for (const pb::VolumeConfig& config : registered.configs()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
   }
@@ -152,7 +152,7 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
   state_.set_incarnation(registered.incarnation());
   state_.clear_end_position();
   state_.set_zone(zone_);
-  state_.set_has_unreplaced_losses(replicas_.settle_rollback());
+  state_.set_has_unreplaced_losses(replicas_.get_trust().settle_rollback());
   state_.set_feature_level(registered.feature_level());
   if (registered.has_zone_identity()) *state_.mutable_zone_identity() = registered.zone_identity();
   remember_tombstones(registered.configs());
@@ -264,9 +264,9 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
   const bool has_new_hints = update_hints(update);
   if (remember_tombstones(update.configs()) || has_new_hints || is_new_level) save_state();
   for (const pb::VolumeConfig& config : update.configs())
-    replicas_.set_volume_available(PairId(config.volume_id()), true);
+    replicas_.get_space().set_volume_available(PairId(config.volume_id()), true);
   for (const PairId id : convert_integers<PairId>(update.unavailable_volume_ids()))
-    replicas_.set_volume_available(id, false);
+    replicas_.get_space().set_volume_available(id, false);
   for (const pb::VolumeConfig& config : update.configs()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
   }
@@ -274,7 +274,7 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
     peers_.suspect_peer(node_id);
   for (const NodeId node_id : convert_integers<NodeId>(update.up_node_ids()))
     peers_.retry_peer(node_id);
-  replicas_.record_absent_peers(update.absent_peers());
+  replicas_.get_trust().record_absent_peers(update.absent_peers());
   for (const std::uint64_t id : update.discarded_volume_ids()) {
     replicas_.discard_kept_copy(PairId(id));
   }
@@ -340,16 +340,16 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
   pb::ReplicaCondition condition;
   condition.set_volume_id(id);
   const Replica* replica = replicas_.find_replica(id);
-  if (const pb::VolumeConfig* missing = replicas_.find_missing_replica(id)) {
+  if (const pb::VolumeConfig* missing = replicas_.get_space().find_missing_replica(id)) {
     condition.set_epoch(missing->epoch());
     condition.set_state(pb::ReplicaCondition::UNUSABLE);
   } else if (replica != nullptr) {
     condition.set_epoch(replica->get_epoch());
     if (replica->is_member()) condition.set_bad_block_count(replica->get_bad_block_count());
     condition.set_is_relayed(replica->is_paired() && replica->is_relayed());
-    if (replica->is_member() && !replicas_.has_no_known_loss(*replica)) {
+    if (replica->is_member() && !replicas_.get_trust().has_no_known_loss(*replica)) {
       condition.set_state(pb::ReplicaCondition::UNUSABLE);
-    } else if (replica->is_awaiting_witness() && !replicas_.is_trusted(*replica)) {
+    } else if (replica->is_awaiting_witness() && !replicas_.get_trust().is_trusted(*replica)) {
       condition.set_state(pb::ReplicaCondition::UNPROVEN);
     } else if (replica->is_member() && replica->is_in_outage()) {
       condition.set_state(pb::ReplicaCondition::LONE);
@@ -389,8 +389,9 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
   }
   kept_copies_.fill_heartbeat(heartbeat);
   handlers_.fill_heartbeat(heartbeat);
-  for (const PairId id : replicas_.list_undersized_ids()) heartbeat.add_undersized_volume_ids(id);
-  heartbeat.set_is_awaiting_space(replicas_.is_awaiting_space());
+  for (const PairId id : replicas_.get_space().list_undersized_ids())
+    heartbeat.add_undersized_volume_ids(id);
+  heartbeat.set_is_awaiting_space(replicas_.get_space().is_awaiting_space());
   heartbeat.set_is_resigning(handlers_.is_resigning());
   if (lease_.heartbeat_number < awaited_heartbeat_number_) {
     heartbeat.set_needs_prompt_lease(true);
@@ -405,7 +406,7 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
 // A program of an earlier level may rejoin without a registration.
 void ControllerSession::record_clean_stop() {
   if (get_feature_level() >= FeatureLevel::kLevel3)
-    replicas_.record_clean_stop(state_.incarnation());
+    replicas_.get_trust().record_clean_stop(state_.incarnation());
 }
 
 void ControllerSession::announce_stop() {

@@ -46,7 +46,7 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
                       node.get_replicas().get_purged_copy_count());
   metrics.add_gauge("server_cached_copies",
                     "Outdated copies in free space, which a later copy can continue.",
-                    node.get_replicas().get_cached_ids().size());
+                    node.get_replicas().get_space().get_cached_ids().size());
   metrics.add_gauge("server_bad_blocks", "Blocks of members that are known to be bad.",
                     bad_block_count);
   metrics.add_gauge("server_degraded_replicas", "Replicas that are out of sync with their peer.",
@@ -103,7 +103,7 @@ void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
                     shard.get_store()->get_nominal_capacity());
   metrics.add_gauge("server_provisioned_bytes",
                     "The sum of the sizes of all replicas but cached copies.",
-                    node->get_replicas().compute_reserved_bytes());
+                    node->get_replicas().get_space().compute_reserved_bytes());
   collect_replica_metrics(*node, now, metrics);
   collect_request_metrics(node->get_clients().get_read_statistics(), "read", metrics);
   collect_request_metrics(node->get_clients().get_write_statistics(), "write", metrics);

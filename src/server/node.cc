@@ -384,7 +384,7 @@ void Node::stop_serving() {
   recovery_listener_.reset();
   clients_.close_connections();
   relays_.close_connections();
-  replicas_.leave_pairs();
+  replicas_.get_trust().leave_pairs();
 }
 
 void Node::wait_for_role_swaps(Time deadline) {

@@ -85,7 +85,8 @@ void PlacementSession::update_replica(PairId id) {
   has_replica_changed_ = true;
   const Replica* replica = replicas_.find_replica(id);
   update_member_size(id, replica);
-  if (replica == nullptr || !replicas_.is_trusted(*replica) || !replica->is_degraded()) {
+  if (replica == nullptr || !replicas_.get_trust().is_trusted(*replica) ||
+      !replica->is_degraded()) {
     if (degraded_replicas_.erase(id) != 0) report_degraded_list();
     return;
   }
@@ -128,8 +129,8 @@ void PlacementSession::send_report(std::uint64_t number) {
   pb::NodeToPlacement message;
   pb::NodeReport& report = *message.mutable_report();
   report.set_number(number);
-  report.set_provisioned_bytes(replicas_.compute_reserved_bytes());
-  report.set_unwritten_bytes(replicas_.compute_unwritten_bytes());
+  report.set_provisioned_bytes(replicas_.get_space().compute_reserved_bytes());
+  report.set_unwritten_bytes(replicas_.get_space().compute_unwritten_bytes());
   for (const auto& [id, size] : std::exchange(grown_sizes_, {})) {
     report.add_grown_volume_ids(id);
     report.add_grown_size_bytes(size);
@@ -141,7 +142,7 @@ void PlacementSession::send_report(std::uint64_t number) {
   if (std::exchange(has_degraded_list_changed_, false) || !has_leader_degraded_list_) {
     for (const auto& [id, urgency] : degraded_replicas_) {
       const Replica* replica = replicas_.find_replica(id);
-      if (replica != nullptr && replicas_.is_trusted(*replica) &&
+      if (replica != nullptr && replicas_.get_trust().is_trusted(*replica) &&
           (urgency.has_waiting_writer || !is_with_controller_)) {
         *report.add_degraded_replicas() = describe_replica(*replica, now);
       }
@@ -178,7 +179,7 @@ pb::KeptCopyReport::Content PlacementSession::classify_kept_copy(const Replica& 
 std::vector<PlacementSession::InventoryKey> PlacementSession::list_inventory_keys() const {
   std::vector<InventoryKey> keys;
   for (const auto& [id, replica] : replicas_.get_replicas()) {
-    if (replicas_.has_no_known_loss(replica))
+    if (replicas_.get_trust().has_no_known_loss(replica))
       keys.emplace_back(id, replica.get_epoch(), replica.get_stored().size);
     if (replica.is_cached()) keys.emplace_back(id, Epoch(), 0);
     if (replica.is_former_member()) keys.emplace_back(id, Epoch(), 1 + classify_kept_copy(replica));
@@ -205,11 +206,11 @@ void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
       copy.set_stored_bytes(store_.get_stored_bytes(id));
       copy.set_content(classify_kept_copy(replica));
     }
-    if (!replicas_.has_no_known_loss(replica)) continue;
+    if (!replicas_.get_trust().has_no_known_loss(replica)) continue;
     *inventory.add_replicas() = describe_replica(replica, now);
     replica.get_load().write_count = 0;
   }
-  for (const PairId id : replicas_.get_cached_ids()) {
+  for (const PairId id : replicas_.get_space().get_cached_ids()) {
     const Replica& replica = *replicas_.find_replica(id);
     pb::CachedCopyReport& copy = *inventory.add_cached_copies();
     copy.set_volume_id(id);

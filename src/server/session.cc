@@ -66,14 +66,14 @@ Session::~Session() {
 
 Replica* Session::find_replica() const {
   Replica* replica = context_.replicas.find_replica(pair_id_);
-  const bool is_current = replica != nullptr && replica->get_instance() == instance_ &&
-                          replica->get_session_generation() == generation_ &&
-                          replica->is_primary() && context_.replicas.is_trusted(*replica) &&
-                          !claim_.is_superseded(*replica) &&
-                          (role_ == ClientRole::kHolder ||
-                           replica->get_config().attachment().peer().secret() == secret_) &&
-                          (replica->get_config().attachment_number() == attachment_number_ ||
-                           is_bug_injected("keep_fenced_session"));
+  const bool is_current =
+      replica != nullptr && replica->get_instance() == instance_ &&
+      replica->get_session_generation() == generation_ && replica->is_primary() &&
+      context_.replicas.get_trust().is_trusted(*replica) && !claim_.is_superseded(*replica) &&
+      (role_ == ClientRole::kHolder ||
+       replica->get_config().attachment().peer().secret() == secret_) &&
+      (replica->get_config().attachment_number() == attachment_number_ ||
+       is_bug_injected("keep_fenced_session"));
   return is_current ? replica : nullptr;
 }
 

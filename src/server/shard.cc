@@ -51,7 +51,7 @@ Shard::Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capac
 
 void Shard::poll_file_system() {
   disk_.read_free_bytes([this](std::uint64_t byte_count) {
-    node_->get_replicas().set_file_system_free_bytes(byte_count);
+    node_->get_replicas().get_space().set_file_system_free_bytes(byte_count);
     const Duration interval =
         from_seconds(static_cast<double>(byte_count) / kMaxFillBytesPerSecond);
     file_system_timer_.start(

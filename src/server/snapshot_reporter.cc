@@ -28,7 +28,7 @@ std::optional<pb::SnapshotReport> SnapshotReporter::describe_pair(PairId id) con
   report.set_origin_cut_id(index.get_origin_cut_id(id));
   for (const auto& [snapshot_id, snapshot] : index.get_snapshots(id))
     *report.add_snapshots() = snapshot;
-  if (replica != nullptr && replicas_.is_trusted(*replica)) {
+  if (replica != nullptr && replicas_.get_trust().is_trusted(*replica)) {
     report.set_member_epoch(replica->get_epoch());
     *report.mutable_progress() = replica->get_record().snapshot_progress();
     report.set_snapshot_refusal(replica->get_snapshot_refusal());

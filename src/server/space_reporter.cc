@@ -36,8 +36,8 @@ void SpaceReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
     separate_bytes += releasable_bytes;
   }
   pb::SpaceReport& report = *heartbeat.mutable_space();
-  report.set_unrecorded_bytes(std::max(replicas_.compute_reserved_bytes(), member_bytes) -
-                              member_bytes);
+  report.set_unrecorded_bytes(
+      std::max(replicas_.get_space().compute_reserved_bytes(), member_bytes) - member_bytes);
   report.set_shared_purgeable_bytes(
       std::max(store_.compute_releasable_bytes(deleted_ids), separate_bytes) - separate_bytes);
   report.set_lacking_bytes(space_.compute_lacking_bytes());

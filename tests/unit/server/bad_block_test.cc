@@ -142,7 +142,8 @@ TEST_F(SetAsideBlockTest, ReportsNoLaterWrites) {
   EXPECT_THAT(format_metrics(2), testing::HasSubstr("kept_copies{reason=\"later_writes\"} 0\n"));
   config.set_is_deleted(true);
   commit_epoch(0, 2, {0, 2});
-  ASSERT_TRUE(world.run_until([&] { return replicas.compute_reserved_bytes() == 0; }, 60s));
+  ASSERT_TRUE(
+      world.run_until([&] { return replicas.get_space().compute_reserved_bytes() == 0; }, 60s));
   EXPECT_EQ(replicas.get_purged_copy_count(), 0);
 }
 

@@ -695,7 +695,7 @@ TEST_F(UnidentifiedBlockTest, CopyThatIsSetAsideOutlivesTheEvictionOfItsStandby)
   EXPECT_EQ(read_set_aside_block(2), 'a');
   ASSERT_TRUE(write_value(writer_, kFirstBlock, 'r'));
   world.run_for(60s);
-  EXPECT_EQ(get_table(2).compute_reserved_bytes(), 0);
+  EXPECT_EQ(get_table(2).get_space().compute_reserved_bytes(), 0);
 }
 
 TEST_F(UnidentifiedBlockTest, DiscardedCopyOfAStandbyIsNotSetAsideAgain) {
@@ -783,7 +783,7 @@ TEST_F(LastResortTargetTest, CopyWithLaterWritesIsSetAsideUntilItIsDiscarded) {
 
   get_table(1).discard_set_aside_copy(kVolumeId);
   world.run_for(1s);
-  EXPECT_EQ(get_table(1).compute_reserved_bytes(), kVolumeSize);
+  EXPECT_EQ(get_table(1).get_space().compute_reserved_bytes(), kVolumeSize);
   EXPECT_EQ(read_value(successor, kFirstBlock), 'c');
 }
 
@@ -833,7 +833,8 @@ TEST_F(LastResortTargetTest, CopyThatIsSetAsideOutlivesTheReplicaButNotTheVolume
   EXPECT_EQ(read_set_aside_block(1), 'b');
   config.set_is_deleted(true);
   commit_epoch(0, 3, {0, 3});
-  EXPECT_TRUE(world.run_until([&] { return get_table(1).compute_reserved_bytes() == 0; }, 60s));
+  EXPECT_TRUE(
+      world.run_until([&] { return get_table(1).get_space().compute_reserved_bytes() == 0; }, 60s));
   EXPECT_EQ(get_table(1).get_purged_copy_count(), 1);
 }
 

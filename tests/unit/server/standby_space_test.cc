@@ -118,7 +118,7 @@ TEST_F(StandbySpaceTest, NeverBecomesAMemberWithoutAReservation) {
   commit_epoch(0, 2, {2});
   world.run_for(1s);
   EXPECT_EQ(find_replica(2), nullptr);
-  EXPECT_NE(get_replicas().find_missing_replica(kVolumeId), nullptr);
+  EXPECT_NE(get_replicas().get_space().find_missing_replica(kVolumeId), nullptr);
 }
 
 TEST_F(StandbySpaceTest, ReservedStandbyOutlastsItsGrantAndYieldsToNoCopy) {
@@ -140,12 +140,12 @@ TEST_F(StandbySpaceTest, ReservedStandbyOutlastsItsGrantAndYieldsToNoCopy) {
 
 TEST_F(StandbySpaceTest, CopyOfAnUnavailableVolumeIsEvictedOnlyIfThatMakesRoom) {
   complete_standby();
-  get_replicas().set_volume_available(kVolumeId, false);
-  EXPECT_FALSE(get_replicas().make_room(get_store().get_capacity() + kChunkSize));
+  get_replicas().get_space().set_volume_available(kVolumeId, false);
+  EXPECT_FALSE(get_replicas().get_space().make_room(get_store().get_capacity() + kChunkSize));
   ASSERT_NE(find_replica(2), nullptr);
-  get_replicas().set_file_system_free_bytes(0);
+  get_replicas().get_space().set_file_system_free_bytes(0);
   ASSERT_NE(find_replica(2), nullptr);
-  EXPECT_TRUE(get_replicas().make_room(get_store().get_capacity()));
+  EXPECT_TRUE(get_replicas().get_space().make_room(get_store().get_capacity()));
   EXPECT_EQ(find_replica(2), nullptr);
 }
 

@@ -80,7 +80,12 @@ TEST_F(UndersizedMemberTest, FailedReservationIsOnlyReported) {
   force_new_attachment({0, 1});
   EXPECT_TRUE(write_value(open_client(), kOldBlock, 'a'));
   const auto count_undersized = [&](std::size_t index) {
-    return servers.at(index).shard->get_node()->get_replicas().list_undersized_ids().size();
+    return servers.at(index)
+        .shard->get_node()
+        ->get_replicas()
+        .get_space()
+        .list_undersized_ids()
+        .size();
   };
   EXPECT_EQ(count_undersized(0), 0);
   EXPECT_EQ(count_undersized(1), 1);

@@ -1,5 +1,4 @@
-// What a node may conclude about its replicas after a restart ("Restarts and old disks" in
-// docs/replication.md).
+#include "replication/trust_tracker.h"
 
 #include <spdlog/spdlog.h>
 
@@ -9,50 +8,28 @@
 #include "replication/replica_table.h"
 
 namespace bulkhead {
-namespace {
 
-pb::Substitutes& get_current_substitutes(pb::ReplicaRecord& record) {
-  pb::Substitutes& substitutes = *record.mutable_substitutes();
-  if (substitutes.cutover_epoch() != record.cutover_epoch()) substitutes.Clear();
-  substitutes.set_cutover_epoch(record.cutover_epoch());
-  return substitutes;
-}
-
-}  // namespace
-
-void ReplicaTable::record_sent_substitute(Replica& replica, Sequence sequence) {
-  pb::Substitutes& substitutes = get_current_substitutes(replica.record_);
-  if (sequence <= substitutes.sent_sequence()) return;
-  substitutes.set_sent_sequence(sequence);
-  save_record(replica);
-}
-
-void ReplicaTable::record_received_substitute(Replica& replica, Sequence sequence) {
-  get_current_substitutes(replica.record_).set_received_sequence(sequence);
-  save_record(replica);
-}
-
-bool ReplicaTable::has_no_known_loss(const Replica& replica) const {
+bool TrustTracker::has_no_known_loss(const Replica& replica) const {
   if (replica.is_undersized() && is_bug_injected("require_full_size")) return false;
   return replica.is_member() && replica.get_integrity() <= Integrity::kPresumed &&
          (is_disk_verified_ || replica.has_paired_since_start());
 }
 
-bool ReplicaTable::is_trusted(const Replica& replica) const {
+bool TrustTracker::is_trusted(const Replica& replica) const {
   return has_no_known_loss(replica) &&
          (!replica.needs_witness() || is_bug_injected("serve_without_witness"));
 }
 
-void ReplicaTable::set_disk_verified(bool is_rolled_back,
+void TrustTracker::set_disk_verified(bool is_rolled_back,
                                      const absl::flat_hash_set<PairId>& unconfirmed_ids) {
   const bool was_verified = std::exchange(is_disk_verified_, true);
   was_rolled_back_ |= is_rolled_back;
-  for (auto& [id, replica] : replicas_) {
-    if (!was_verified) notify_change(id);
+  for (auto& [id, replica] : replicas_.get_replicas()) {
+    if (!was_verified) replicas_.notify_change(id);
     if (is_rolled_back) {
       replica.mark_suspect();
-      save_record(replica);
-      unpair_replica(replica);
+      replicas_.save_record(replica);
+      replicas_.unpair_replica(replica);
     }
     // The controller does not know an unconfirmed volume's config, and may have heard of a cutover
     // that the replica has forgotten.
@@ -64,30 +41,31 @@ void ReplicaTable::set_disk_verified(bool is_rolled_back,
   }
 }
 
-void ReplicaTable::set_checked(Replica& replica, bool is_checked) {
-  if (std::exchange(replica.is_checked_, is_checked) != is_checked) unpair_replica(replica);
+void TrustTracker::set_checked(Replica& replica, bool is_checked) {
+  if (std::exchange(replica.is_checked_, is_checked) != is_checked)
+    replicas_.unpair_replica(replica);
 }
 
-bool ReplicaTable::settle_rollback() {
-  may_have_lost_replicas_ &= !missing_replicas_.empty();
-  return was_rolled_back_ &= !missing_replicas_.empty();
+bool TrustTracker::settle_rollback() {
+  may_have_lost_replicas_ &= replicas_.get_space().has_missing_replicas();
+  return was_rolled_back_ &= replicas_.get_space().has_missing_replicas();
 }
 
-void ReplicaTable::leave_pairs() {
+void TrustTracker::leave_pairs() {
   has_left_pairs_ = true;
-  for (auto& [id, replica] : replicas_) set_checked(replica, false);
+  for (auto& [id, replica] : replicas_.get_replicas()) set_checked(replica, false);
 }
 
-void ReplicaTable::record_clean_stop(std::uint64_t incarnation) {
+void TrustTracker::record_clean_stop(std::uint64_t incarnation) {
   BULKHEAD_CHECK(has_left_pairs_);
-  for (auto& [id, replica] : replicas_) {
+  for (auto& [id, replica] : replicas_.get_replicas()) {
     if (!replica.is_member() || replica.get_integrity() != Integrity::kProven) continue;
     replica.record_.set_stopped_incarnation(incarnation);
-    save_record(replica);
+    replicas_.save_record(replica);
   }
 }
 
-void ReplicaTable::require_sequence(Replica& replica, Sequence sequence) {
+void TrustTracker::require_sequence(Replica& replica, Sequence sequence) {
   BULKHEAD_CHECK(replica.is_member(), "pair {:016x}", replica.get_id());
   // An incomplete copy has no sequence number.
   if (replica.is_copy_target() && replica.get_record().completed_epoch() == 0) return;
@@ -101,47 +79,47 @@ void ReplicaTable::require_sequence(Replica& replica, Sequence sequence) {
       format_volume_id(replica.get_id()), sequence, replica.get_stored().last_sequence);
   replica.mark_suspect();
   replica.record_.set_required_sequence(sequence);
-  save_record(replica);
-  unpair_replica(replica);
+  replicas_.save_record(replica);
+  replicas_.unpair_replica(replica);
 }
 
 // Until the controller has answered, the witness and this replica may both have missed a cutover.
-void ReplicaTable::verify_replica(Replica& replica) {
+void TrustTracker::verify_replica(Replica& replica) {
   const Integrity integrity = replica.get_integrity();
   if (!is_disk_verified_ || !replica.is_checked() || !replica.is_member() ||
       (integrity != Integrity::kPresumed && integrity != Integrity::kUnverified)) {
     return;
   }
-  if (replica.verify()) save_record(replica);
-  notify_change(replica.get_id());
+  if (replica.verify()) replicas_.save_record(replica);
+  replicas_.notify_change(replica.get_id());
 }
 
-void ReplicaTable::waive_witness(Replica& replica) {
+void TrustTracker::waive_witness(Replica& replica) {
   if (!is_disk_verified_ || !replica.is_checked() || !replica.needs_witness()) return;
   spdlog::warn("volume {}: server {} has lost its replica, so this one serves without a witness",
                format_volume_id(replica.get_id()), replica.get_peer().server_name());
   replica.is_witness_waived_ = true;
-  notify_change(replica.get_id());
+  replicas_.notify_change(replica.get_id());
 }
 
-void ReplicaTable::record_absent_peers(
+void TrustTracker::record_absent_peers(
     const google::protobuf::RepeatedPtrField<pb::AbsentNode>& peers) {
   if (peers.empty()) return;
   for (const pb::AbsentNode& peer : peers) absent_peers_[NodeId(peer.node_id())] = peer;
-  for (const auto& [id, replica] : replicas_) {
-    if (absent_peers_.contains(NodeId(replica.get_peer().node_id()))) notify_change(id);
+  for (const auto& [id, replica] : replicas_.get_replicas()) {
+    if (absent_peers_.contains(NodeId(replica.get_peer().node_id()))) replicas_.notify_change(id);
   }
 }
 
-bool ReplicaTable::is_peer_lost(const Replica& member) const {
+bool TrustTracker::is_peer_lost(const Replica& member) const {
   const auto found = absent_peers_.find(NodeId(member.get_peer().node_id()));
   return found != absent_peers_.end() && found->second.is_lost();
 }
 
 // Each of these witnesses follows every acknowledged write in the log, so a disk that has it has
 // them too. The controller shows that no write can have been acknowledged since.
-void ReplicaTable::update_stored_witnesses(PairId id) {
-  Replica* replica = find_replica(id);
+void TrustTracker::update_stored_witnesses(PairId id) {
+  Replica* replica = replicas_.find_replica(id);
   if (replica == nullptr || !replica->is_member()) return;
   pb::ReplicaRecord& record = replica->record_;
   const bool is_still_detached =
@@ -157,7 +135,7 @@ void ReplicaTable::update_stored_witnesses(PairId id) {
   // A lost peer needs no block that an uncommitted write has replaced. See append_write().
   if (peer.is_lost() && record.may_hold_missing_blocks()) {
     record.clear_may_hold_missing_blocks();
-    save_record(*replica);
+    replicas_.save_record(*replica);
   }
   if (peer.is_lost()) return waive_witness(*replica);
   if (record.stopped_peer_id() == peer.node_id() &&
@@ -166,7 +144,7 @@ void ReplicaTable::update_stored_witnesses(PairId id) {
   } else if (replica->get_integrity() == Integrity::kProven) {
     record.set_stopped_peer_id(peer.node_id());
     record.set_stopped_peer_incarnation(peer.stopped_incarnation());
-    save_record(*replica);
+    replicas_.save_record(*replica);
   }
 }
 

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <vector>
+
+#include "io/runtime.h"
+#include "replication/replica.h"
+#include "storage/store.h"
+
+namespace bulkhead {
+
+class ReplicaTable;
+
+// Allocates the store's space to a node's replicas, and evicts copies to make room ("Accounting" in
+// docs/disks.md).
+class SpaceManager {
+ public:
+  // What an allocation may evict. Each includes the earlier ones.
+  enum class Eviction { kNone, kCaches, kStandbys, kAllCandidates };
+
+  SpaceManager(Runtime& runtime, Store& store, ReplicaTable& replicas);
+
+  // The space that cannot be freed by evicting cached copies and standbys.
+  [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
+  // What no shard of the disk has reserved.
+  [[nodiscard]] std::uint64_t compute_unreserved_bytes() const;
+  // The part of the reserved space that holds no data, and that standbys may use meanwhile.
+  [[nodiscard]] std::uint64_t compute_unwritten_bytes() const;
+  // Whether an allocation that has just failed may succeed soon; see Store::request_free_bytes().
+  [[nodiscard]] bool is_awaiting_space() const { return store_.is_awaiting_space(); }
+
+  // Both return whether the store has the free bytes, and evict caches and standbys for them.
+  bool make_room(std::uint64_t byte_count, PairId spared_id = PairId());
+  bool make_room_for_write(const Replica& replica, ByteRange range);
+  // Call before each message for an evictable standby, which must not evict itself or another.
+  [[nodiscard]] bool make_room_for_standby();
+  // Of a sparse file's file system. Evicts caches and standbys if that is nearly full.
+  void set_file_system_free_bytes(std::uint64_t byte_count);
+
+  // Copies of unavailable volumes are evicted last.
+  void set_volume_available(PairId id, bool is_available);
+  [[nodiscard]] bool is_volume_available(PairId id) const { return !unavailable_ids_.contains(id); }
+  [[nodiscard]] const absl::btree_set<PairId>& get_cached_ids() const { return cached_ids_; }
+
+  // The config of a volume that names this node, but for which there was no space; or null.
+  [[nodiscard]] const pb::VolumeConfig* find_missing_replica(PairId id) const;
+  [[nodiscard]] bool has_missing_replicas() const { return !missing_replicas_.empty(); }
+  // The members that lack space for get_reserved_size(), or for any replica.
+  [[nodiscard]] std::vector<PairId> list_undersized_ids() const;
+
+  // The rest is for ReplicaTable.
+
+  // Call after each change of the replica's record.
+  void index_replica(const Replica& replica);
+  void forget_replica(PairId id);
+  // Its member is created once there is space.
+  void add_missing_replica(const pb::VolumeConfig& config);
+  // Call with each config of a pair that has no replica here.
+  void remove_missing_replica(const pb::VolumeConfig& config);
+  // Calls `allocation`, which needs `byte_count` bytes, and evicts copies while it lacks them.
+  Status allocate(std::uint64_t byte_count, Eviction eviction,
+                  absl::FunctionRef<Status()> allocation);
+  bool try_reserve_replica(PairId id, Eviction eviction);
+  // Gives it the size that its config reserves. A member that does not fit is undersized.
+  void resize_replica(Replica& replica, Eviction eviction);
+  // Likewise, after the replica has adopted a config.
+  void follow_config(Replica& replica);
+  // Call when space may have become free for missing and undersized members.
+  void schedule_allocations();
+
+  // The steps of ReplicaTable::prepare_candidate(). Each fails with kResourceExhausted.
+  Status admit_copy(const pb::BeginCopy& begin);
+  // Creates the store's replica for the candidate `record` if there is none, and reserves its size
+  // if the copy needs that.
+  Status allocate_candidate(const pb::ReplicaRecord& record, const pb::BeginCopy& begin);
+  // Provides for the size and the snapshots of the copy's source.
+  Status fit_candidate(Replica& candidate, const pb::BeginCopy& begin);
+
+ private:
+  // The order of eviction: whether the volume is unavailable, and the kind of the copy.
+  using EvictionRank = std::pair<bool, Eviction>;
+
+  Status create_unreserved_replica(const pb::ReplicaRecord& record);
+  void retry_allocations();
+  [[nodiscard]] std::vector<PairId> list_evictable_ids() const;
+  [[nodiscard]] std::optional<EvictionRank> rank_victim(const Replica& replica) const;
+  [[nodiscard]] std::vector<std::pair<EvictionRank, PairId>> list_victims(Eviction eviction,
+                                                                          PairId spared_id) const;
+  [[nodiscard]] EvictableSpace describe_evictable_space() const;
+  bool try_evict_replica(PairId id);
+  bool evict_one_candidate(Eviction eviction, PairId spared_id = PairId());
+  // Likewise, but keeps a copy of an unavailable volume unless `byte_count` bytes can become free.
+  bool evict_for_allocation(std::uint64_t byte_count, Eviction eviction,
+                            PairId spared_id = PairId());
+  // The store has no row left for a member's write.
+  void evict_for_row();
+
+  Runtime& runtime_;
+  Store& store_;
+  ReplicaTable& replicas_;
+  std::map<PairId, pb::VolumeConfig> missing_replicas_;
+  absl::btree_set<PairId> undersized_ids_;
+  absl::btree_set<PairId> cached_ids_;
+  absl::btree_set<PairId> standby_ids_;      // The evictable ones.
+  absl::btree_set<PairId> unavailable_ids_;  // Of replicas that are not members.
+  // When each of those standbys last asked the pool for its reservation.
+  absl::flat_hash_map<PairId, Time> promotion_times_;
+  std::uint64_t file_system_free_bytes_ = UINT64_MAX;
+  Timer allocation_timer_{runtime_};
+};
+
+}  // namespace bulkhead
