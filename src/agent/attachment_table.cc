@@ -19,17 +19,6 @@ constexpr Duration kExitTimeout = std::chrono::milliseconds(500);
 constexpr Duration kSaveInterval = std::chrono::milliseconds(5);
 constexpr Duration kSaveRetryInterval = std::chrono::seconds(1);
 
-// Returns the attachment that the previous agent served through `saved`, or null.
-const pb::AttachmentDocument* find_attachment(const pb::SavedExport& saved,
-                                              const std::vector<pb::AttachmentDocument>& stored) {
-  if (saved.has_attachment()) return &saved.attachment();
-  const std::filesystem::path path = saved.socket_path();
-  const auto found = std::ranges::find_if(stored, [&](const pb::AttachmentDocument& attachment) {
-    return get_nbd_socket_path(path.parent_path(), attachment) == path;
-  });
-  return found != stored.end() ? &*found : nullptr;
-}
-
 }  // namespace
 
 AttachmentTable::AttachmentTable(EventLoop& loop, AttachmentStore store,
@@ -55,12 +44,7 @@ void AttachmentTable::restore(const std::vector<pb::AttachmentDocument>& attachm
     }
   };
   for (SuspendedExport& suspended : suspended_exports) {
-    if (const auto* attachment = find_attachment(suspended.state, attachments)) {
-      restore_export(pb::AttachmentDocument(*attachment), &suspended);
-    } else {
-      spdlog::error("closing {} NBD connections of {}, which has no stored attachment",
-                    suspended.sockets.size(), suspended.state.socket_path());
-    }
+    restore_export(pb::AttachmentDocument(suspended.state.attachment()), &suspended);
   }
   for (const auto& [id, entry] : entries_) unsaved_ids_.insert(id);
   for (const pb::AttachmentDocument& attachment : attachments) {

@@ -11,6 +11,7 @@
 #include "agent/control_service.h"
 #include "agent/descriptor_store.h"
 #include "agent/socket_path.h"
+#include "agent/suspended_export.h"
 #include "common/files.h"
 #include "daemon/daemon.h"
 

@@ -27,7 +27,7 @@ auto ExportThread::run_and_wait(Function function) {
 Status ExportThread::add_export(ExportId id, const pb::AttachmentDocument& attachment,
                                 const std::filesystem::path& socket_path, VolumeHandlers handlers) {
   return run_and_wait([&] {
-    Status status = create_export(id, attachment, std::move(handlers)).listen(socket_path);
+    Status status = create_export(id, attachment, socket_path, std::move(handlers)).start();
     if (!status.ok()) exports_.erase(id);
     return status;
   });
@@ -39,14 +39,16 @@ void ExportThread::resume_export(ExportId id, pb::AttachmentDocument attachment,
   context_.loop->post([this, id, attachment = std::move(attachment),
                        socket_path = std::move(socket_path), suspended = std::move(suspended),
                        handlers = std::move(handlers)]() mutable {
-    create_export(id, attachment, std::move(handlers)).resume(std::move(suspended), socket_path);
+    create_export(id, attachment, socket_path, std::move(handlers)).resume(std::move(suspended));
   });
 }
 
 VolumeExport& ExportThread::create_export(ExportId id, const pb::AttachmentDocument& attachment,
+                                          const std::filesystem::path& socket_path,
                                           VolumeHandlers handlers) {
   return exports_
-      .try_emplace(id, *context_.loop, client_, memory_pool_, attachment, std::move(handlers))
+      .try_emplace(id, *context_.loop, client_, memory_pool_, attachment, socket_path,
+                   std::move(handlers))
       .first->second;
 }
 

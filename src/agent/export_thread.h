@@ -10,7 +10,7 @@
 
 namespace bulkhead {
 
-// A thread that serves a share of the attachments, from the NBD socket to the storage servers, so
+// A thread that serves a share of the attachments, from the front end to the storage servers, so
 // that no request passes between threads. Call it from another thread; callbacks run on this one.
 class ExportThread {
  public:
@@ -47,11 +47,11 @@ class ExportThread {
   auto run_and_wait(Function function);
 
   VolumeExport& create_export(ExportId id, const pb::AttachmentDocument& attachment,
-                              VolumeHandlers handlers);
+                              const std::filesystem::path& socket_path, VolumeHandlers handlers);
 
   IoContext context_;
   BlockClient client_;
-  nbd::MemoryPool memory_pool_;
+  MemoryPool memory_pool_;
   std::map<ExportId, VolumeExport> exports_;
   std::thread thread_;
 };

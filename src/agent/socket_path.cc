@@ -2,11 +2,8 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
-#include <sys/stat.h>
 #include <sys/un.h>
-#include <unistd.h>
 
-#include "common/file_descriptor.h"
 #include "http/message.h"
 #include "security/crypto.h"
 
@@ -49,24 +46,6 @@ std::filesystem::path get_nbd_socket_path(const std::filesystem::path& directory
   // The prefix keeps an id from naming control.sock.
   if (volume_id.starts_with("vol-") && path.native().size() <= kMaxSocketPathLength) return path;
   return make_path(directory, compute_name(volume_id));
-}
-
-bool is_same_socket_path(const std::filesystem::path& first, const std::filesystem::path& second) {
-  std::error_code error;
-  return first.filename() == second.filename() &&
-         std::filesystem::equivalent(first.parent_path(), second.parent_path(), error);
-}
-
-Status share_with_directory_group(const std::filesystem::path& socket_path) {
-  struct stat directory {};
-  // An inherited socket may be older than the directory's group.
-  if (::stat(socket_path.parent_path().c_str(), &directory) == 0 &&
-      ((directory.st_mode & S_ISGID) == 0 ||
-       (::chown(socket_path.c_str(), static_cast<uid_t>(-1), directory.st_gid) == 0 &&
-        ::chmod(socket_path.c_str(), 0660) == 0))) {
-    return {};
-  }
-  return make_system_error(errno, "cannot set the mode of {}", socket_path.string());
 }
 
 std::string format_nbd_uri(const std::filesystem::path& socket_path) {

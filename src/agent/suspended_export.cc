@@ -17,23 +17,19 @@ namespace {
 namespace protobuf = google::protobuf;
 
 // The first message has this text, a memory file with each export's SavedExport, and the payload
-// file. The following messages carry each export's listener and then its sockets.
-constexpr std::string_view kFormatName = "bulkhead exports 2";
-// Only for a state that an agent without support for pieces would misread.
-constexpr std::string_view kPieceFormatName = "bulkhead exports 2 with pieces";
+// file. The following messages carry each export's listener and then its descriptors.
+constexpr std::string_view kFormatName = "bulkhead exports 2 with pieces";
+// Release 0.4.0 also uses this name. So did earlier ones, whose states lack the attachment.
+constexpr std::string_view kSharedFormatName = "bulkhead exports 2";
 constexpr std::string_view kContinuationText = "sockets";
 constexpr int kFileBufferSize = 256 * kKiB;
 
-std::string_view choose_format_name(const std::vector<SuspendedExport>& exports) {
-  for (const SuspendedExport& entry : exports) {
-    for (const pb::SavedConnection& connection : entry.state.connections()) {
-      if (connection.is_piece_pending() || connection.has_piece_error() ||
-          connection.is_read_header_sent()) {
-        return kPieceFormatName;
-      }
-    }
-  }
-  return kFormatName;
+bool has_attachments(const FileDescriptor& file) {
+  protobuf::io::FileInputStream input(file.get(), kFileBufferSize);
+  pb::SavedExport first;
+  const bool is_empty = !protobuf::util::ParseDelimitedFromZeroCopyStream(&first, &input, nullptr);
+  ::lseek(file.get(), 0, SEEK_SET);
+  return is_empty || first.has_attachment();
 }
 
 Result<FileDescriptor> write_states(const std::vector<SuspendedExport>& exports) {
@@ -41,7 +37,12 @@ Result<FileDescriptor> write_states(const std::vector<SuspendedExport>& exports)
   if (!file.is_open()) return make_system_error(errno, "cannot create a memory file");
   protobuf::io::FileOutputStream output(file.get(), kFileBufferSize);
   for (const SuspendedExport& entry : exports) {
-    protobuf::util::SerializeDelimitedToZeroCopyStream(entry.state, &output);
+    pb::SavedExport state = entry.state;
+    for (int index = 0; index < state.connections_size(); ++index) {
+      state.mutable_connections(index)->set_further_descriptor_count(
+          entry.descriptors[index].size() - 1);
+    }
+    protobuf::util::SerializeDelimitedToZeroCopyStream(state, &output);
   }
   if (!output.Flush()) return make_system_error(output.GetErrno(), "cannot write a memory file");
   ::lseek(file.get(), 0, SEEK_SET);
@@ -57,17 +58,20 @@ Result<std::vector<SuspendedExport>> read_exports(std::deque<FileDescriptor> des
   const FileDescriptor file = take_descriptor();
   BULKHEAD_ASSIGN_OR_RETURN(payloads, PayloadReader::map_file(take_descriptor()));
   protobuf::io::FileInputStream input(file.get(), kFileBufferSize);
+  const Status mismatch =
+      absl::DataLossError("the previous agent's saved exports do not match their descriptors");
   std::vector<SuspendedExport> exports;
   while (!descriptors.empty()) {
     SuspendedExport& entry = exports.emplace_back();
     entry.payloads = payloads;
     entry.listener = take_descriptor();
-    if (!protobuf::util::ParseDelimitedFromZeroCopyStream(&entry.state, &input, nullptr) ||
-        entry.state.connections_size() > std::ssize(descriptors)) {
-      return absl::DataLossError("the previous agent's saved exports do not match their sockets");
+    if (!protobuf::util::ParseDelimitedFromZeroCopyStream(&entry.state, &input, nullptr)) {
+      return mismatch;
     }
-    while (std::ssize(entry.sockets) < entry.state.connections_size()) {
-      entry.sockets.push_back(take_descriptor());
+    for (const pb::SavedConnection& connection : entry.state.connections()) {
+      if (connection.further_descriptor_count() >= descriptors.size()) return mismatch;
+      auto& own = entry.descriptors.emplace_back(connection.further_descriptor_count() + 1);
+      std::ranges::generate(own, take_descriptor);
     }
   }
   return exports;
@@ -85,12 +89,14 @@ Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports,
   const FileDescriptor sender(pair[0]);
   FileDescriptor queue(pair[1]);
   BULKHEAD_ASSIGN_OR_RETURN(file, write_states(exports));
-  BULKHEAD_RETURN_IF_ERROR(send_descriptors(sender.get(), choose_format_name(exports),
+  BULKHEAD_RETURN_IF_ERROR(send_descriptors(sender.get(), kFormatName,
                                             std::array{file.get(), payloads.get_file().get()}));
   std::vector<int> descriptors;
   for (const SuspendedExport& entry : exports) {
     descriptors.push_back(entry.listener.get());
-    for (const FileDescriptor& socket : entry.sockets) descriptors.push_back(socket.get());
+    for (const std::vector<FileDescriptor>& own : entry.descriptors) {
+      for (const FileDescriptor& descriptor : own) descriptors.push_back(descriptor.get());
+    }
   }
   for (std::span<const int> rest = descriptors; !rest.empty();) {
     const std::size_t count = std::min(rest.size(), kMaxPassedDescriptorCount);
@@ -104,7 +110,7 @@ Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports,
 Result<std::vector<SuspendedExport>> unpack_exports(const FileDescriptor& queue) {
   BULKHEAD_ASSIGN_OR_RETURN(first, receive_descriptors(queue.get(), MSG_PEEK | MSG_DONTWAIT));
   // A process that died while unpacking leaves only sockets, which are closed below.
-  const bool is_complete = (first.text == kFormatName || first.text == kPieceFormatName) &&
+  const bool is_complete = (first.text == kFormatName || first.text == kSharedFormatName) &&
                            first.descriptors.size() == 2;
   if (!is_complete && !first.text.empty() && first.text != kContinuationText) {
     return make_error(StatusCode::kFailedPrecondition,
@@ -112,6 +118,11 @@ Result<std::vector<SuspendedExport>> unpack_exports(const FileDescriptor& queue)
                       "only {:?}; install that agent's version again, or stop and start the "
                       "service, which closes the connections",
                       first.text, kFormatName);
+  }
+  if (is_complete && !has_attachments(first.descriptors[0])) {
+    return absl::FailedPreconditionError(
+        "the previous agent is older than release 0.4.0; install 0.4.0 first, or stop and start "
+        "the service, which closes the connections");
   }
   std::deque<FileDescriptor> descriptors;
   while (true) {

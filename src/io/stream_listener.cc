@@ -5,6 +5,7 @@
 #include <map>
 
 #include "io/release_wait.h"
+#include "io/socket_listener.h"
 #include "io/socket_stream.h"
 
 namespace bulkhead {
@@ -103,6 +104,9 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
 
   [[nodiscard]] std::size_t get_stream_count() const { return admission_.use_count() - 1; }
 
+  // If it is set, it receives each socket, and no stream is created.
+  absl::AnyInvocable<void(FileDescriptor)> on_socket;
+
  private:
   struct Handshake {
     SocketStreamHandle stream;
@@ -135,6 +139,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   }
 
   void admit_socket(ConnectedSocket socket) {
+    if (on_socket) return on_socket(std::move(socket.descriptor));
     SocketStreamHandle stream(loop_);
     stream->accept(std::move(socket), options_, admission_);
     if (!options_.tls) return on_accept_(std::move(stream));
@@ -229,6 +234,20 @@ std::unique_ptr<StreamListener> adopt_listener(
       std::make_shared<Acceptor>(loop, options, std::move(socket),
                                  wrap_accept_handler(std::move(on_accept))),
       options.address);
+}
+
+Result<FileDescriptor> open_unix_listener(const std::filesystem::path& path) {
+  BULKHEAD_ASSIGN_OR_RETURN(socket, open_listening_socket(make_unix_address(path), false));
+  return std::move(socket.descriptor);
+}
+
+std::unique_ptr<StreamListener> adopt_socket_listener(
+    EventLoop& loop, std::string address, FileDescriptor socket,
+    absl::AnyInvocable<void(FileDescriptor)> on_accept) {
+  auto acceptor = std::make_shared<Acceptor>(loop, StreamListenOptions{.address = address},
+                                             std::move(socket), nullptr);
+  acceptor->on_socket = std::move(on_accept);
+  return std::make_unique<SocketListener>(std::move(acceptor), std::move(address));
 }
 
 Result<std::unique_ptr<StreamListener>> listen_for_socket_streams(

@@ -1,3 +1,3 @@
 bulkhead_add_component(nbd
-  DEPENDS bulkhead_client bulkhead_io Boost::headers
+  DEPENDS bulkhead_front_end Boost::headers
   TEST_DEPENDS bulkhead_sim)

@@ -4,17 +4,18 @@
 
 #include "client/request_completion.h"
 #include "common/check.h"
+#include "front_end/request_size.h"
+#include "front_end/volume_server.h"
 #include "nbd/saved_request.h"
-#include "nbd/volume_server.h"
 #include "protocol/error.h"
-#include "protocol/segment_layout.h"
 
 namespace bulkhead::nbd {
 namespace {
 
 constexpr std::size_t kMaxErrorMessageSize = 256;
-// Covers the bookkeeping of a request, and a reply without data.
-constexpr std::uint64_t kRequestOverhead = kKiB;
+// Only frees connection slots and memory, and splits blocked requests. The order of requests does
+// not depend on it.
+constexpr Duration kPeerCheckInterval = std::chrono::milliseconds(100);
 // The library describes at most 1 GiB at once, in at most 4,096 extents.
 constexpr std::uint64_t kMaxBlockStatusSize = 32 * kKiB;
 constexpr std::size_t kMaxUnsentHandshakeSize = 16 * kKiB;
@@ -28,27 +29,16 @@ std::uint64_t get_buffered_size(const Request& request) {
   return has_data && request.range.length <= kMaxPayloadSize ? request.range.length : 0;
 }
 
-// A prefix of `range` that the volume reads with one request. It lies within one segment, whose
-// size is a multiple of kMaxIoSize, so the volume keeps no data of it while it waits.
-ByteRange get_first_piece(ByteRange range) {
-  return {range.offset, std::min(range.length, kMaxIoSize - range.offset % kMaxIoSize)};
-}
-
-// For a write, the most segments that it can touch.
 std::size_t count_pieces(const Request& request) {
-  if (request.command != Command::kRead && !request.is_write()) return 1;
   const bool has_data = request.command == Command::kRead || request.command == Command::kWrite;
-  const std::uint64_t length = has_data ? get_buffered_size(request) : request.range.length;
-  const std::uint64_t end = request.range.offset % kMaxIoSize + length;
-  return std::clamp<std::uint64_t>(round_up(end, kMaxIoSize) / kMaxIoSize, 1, kMaxSegmentCount);
+  return has_data ? count_io_pieces({request.range.offset, get_buffered_size(request)}) : 1;
 }
 
 std::uint64_t get_reserved_size(const Request& request) {
-  // The volume zeroes a part of a block by writing zeros, at either end of the range.
-  const bool has_zero_buffers = request.is_write() && request.command != Command::kWrite &&
-                                (request.range.offset | request.range.length) % kBlockSize != 0;
-  return get_buffered_size(request) + count_pieces(request) * kRequestOverhead +
-         (has_zero_buffers ? 2 * kBlockSize : 0);
+  if (request.is_write() && request.command != Command::kWrite) {
+    return get_zeroing_memory_size(request.range);
+  }
+  return get_buffered_size(request) + count_pieces(request) * kRequestOverhead;
 }
 
 ErrorCode to_error_code(Command command, const Status& status) {
@@ -70,11 +60,11 @@ ErrorCode to_error_code(Command command, const Status& status) {
 }  // namespace
 
 ServerConnection::ServerConnection(VolumeServer& server, std::unique_ptr<Stream> stream,
-                                   std::uint64_t index)
-    : server_(server),
+                                   std::vector<std::string> export_names)
+    : FrontEndConnection(server),
       stream_(std::move(stream)),
-      index_(index),
-      negotiation_(server.export_names_) {
+      negotiation_(std::move(export_names)),
+      peer_check_timer_(server.get_runtime()) {
   stream_->set_handlers({.on_data = [this](Buffer bytes) { handle_data(std::move(bytes)); },
                          .on_drained = [this] { advance(); },
                          .on_end_of_input = [this] { drain(); },
@@ -84,7 +74,6 @@ ServerConnection::ServerConnection(VolumeServer& server, std::unique_ptr<Stream>
 }
 
 void ServerConnection::start() {
-  if (state_ == State::kServing) return advance();
   if (state_ != State::kNew) return;
   state_ = State::kServing;
   output_ = Negotiation::make_greeting();
@@ -101,10 +90,6 @@ void ServerConnection::drain() {
   advance();
 }
 
-void ServerConnection::close_if_peer_closed() {
-  if (!is_closed() && stream_->has_peer_closed()) close();
-}
-
 void ServerConnection::split_blocked_request() {
   if (awaited_account_ == nullptr || pending_count_ > 0 || is_suspending_ || is_splitting_) return;
   // The volume's other requests may be stalled too, so their memory need not return.
@@ -114,17 +99,14 @@ void ServerConnection::split_blocked_request() {
   std::exchange(awaited_account_, nullptr)->cancel_wait(*this);
   is_splitting_ = true;
   checked_length_ = 0;
-  piece_status_.Update(check_request_range(request.range, server_.volume_->get_size()));
+  piece_status_.Update(check_request_range(request.range, volume_.get_size()));
   advance();
 }
 
-void ServerConnection::close() {
-  if (std::exchange(state_, State::kClosed) == State::kClosed) return;
+void ServerConnection::handle_close() {
+  state_ = State::kClosed;
   drop_next_request();
   set_paused(true);
-  scope_.cancel();
-  if (std::exchange(pending_write_count_, 0) > 0) server_.volume_->settle_requests([] {});
-  server_.schedule_cleanup();
 }
 
 void ServerConnection::pause_for_suspension() {
@@ -136,10 +118,8 @@ void ServerConnection::collect_payloads(PayloadWriter& payloads) const {
   for (const Buffer& output : stream_->list_unsent_buffers()) payloads.add_payload(output);
 }
 
-pb::SavedConnection ServerConnection::save_state(
-    PayloadWriter& payloads, absl::AnyInvocable<void(ReleasedSocket)> on_released) {
-  BULKHEAD_CHECK(is_suspending_ && !is_closed() && pending_count_ == 0, "pending_count={}",
-                 pending_count_);
+void ServerConnection::save_state(PayloadWriter& payloads, SaveCallback on_saved) {
+  BULKHEAD_CHECK(is_suspending_ && pending_count_ == 0, "pending_count={}", pending_count_);
   pb::SavedConnection saved;
   if (state_ == State::kServing) saved.set_state(pb::SavedConnection::SERVING);
   if (state_ > State::kServing) saved.set_state(pb::SavedConnection::DRAINING);
@@ -155,8 +135,14 @@ pb::SavedConnection ServerConnection::save_state(
   if (next_request_) *saved.mutable_next_request() = save_request(*next_request_);
   drop_next_request();
   state_ = State::kClosed;
-  stream_->release_socket(std::move(on_released));
-  return saved;
+  stream_->release_socket([&payloads, saved = std::move(saved),
+                           on_saved = std::move(on_saved)](ReleasedSocket socket) mutable {
+    saved.set_input(std::move(socket.input));
+    for (const Buffer& output : socket.output) *saved.add_output() = payloads.add_payload(output);
+    std::vector<FileDescriptor> descriptors;
+    descriptors.push_back(std::move(socket.descriptor));
+    on_saved(std::move(saved), std::move(descriptors));
+  });
 }
 
 void ServerConnection::restore_state(const pb::SavedConnection& saved,
@@ -169,7 +155,8 @@ void ServerConnection::restore_state(const pb::SavedConnection& saved,
   for (const pb::SavedPayload& output : saved.output()) flush_output(payloads.get_payload(output));
   if (const std::uint64_t size = output_position_; size > 0) {
     buffered_size_ += size;
-    unsent_replies_.push_back({output_position_, size, server_.read_memory_.grant(size)});
+    unsent_replies_.push_back(
+        {output_position_, size, server_.get_account(/*is_write=*/false).grant(size)});
   }
   is_piece_pending_ = saved.is_piece_pending();
   is_read_header_sent_ = saved.is_read_header_sent();
@@ -182,16 +169,28 @@ void ServerConnection::restore_state(const pb::SavedConnection& saved,
   if (saved.has_next_request()) next_request_ = restore_request(saved.next_request());
 }
 
-// A write is not submitted again: a part of it may have completed and been overwritten since.
+auto ServerConnection::make_write_callback(const Request& request, MemoryReservation memory) {
+  return [this, request, memory = std::move(memory)](const Status& status,
+                                                     bool is_repeatable) mutable {
+    --pending_count_;
+    if (is_suspending_ && is_repeatable) {
+      cancelled_requests_.push_back({request, /*is_repeatable=*/true});
+    } else {
+      send_status(request, status);
+    }
+    finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
+    advance();
+  };
+}
+
 void ServerConnection::restore_unanswered_request(const Request& request, bool is_repeatable) {
-  if (server_.is_size_doubtful_) server_.volume_->raise_size(request.range.get_end());
   MemoryReservation memory = get_account(request).grant(get_reserved_size(request));
   buffered_size_ += get_buffered_size(request);
   ++pending_count_;
   if (request.command == Command::kRead) return start_read(request, std::move(memory));
   if (!request.is_write()) return start_block_status(request, std::move(memory));
-  server_.volume_->wait_for_writes(request.range,
-                                   track_write(request, std::move(memory), is_repeatable));
+  restore_write(request.range, request.payload, is_repeatable,
+                make_write_callback(request, std::move(memory)));
 }
 
 void ServerConnection::handle_data(Buffer bytes) {
@@ -219,8 +218,8 @@ void ServerConnection::handle_data(Buffer bytes) {
 }
 
 void ServerConnection::handle_option(const Option& option) {
-  negotiation_.set_read_only(server_.volume_->is_read_only());
-  const auto outcome = negotiation_.handle_option(option, server_.volume_->get_size(), output_);
+  negotiation_.set_read_only(volume_.is_read_only());
+  const auto outcome = negotiation_.handle_option(option, volume_.get_size(), output_);
   flush_output();
   if (outcome == Negotiation::Outcome::kTransmit) parser_.start_transmission();
   if (outcome == Negotiation::Outcome::kClose) drain();
@@ -247,7 +246,7 @@ void ServerConnection::advance() {
   }
   // No other reply may be sent between a read's header and the end of its data.
   const bool is_reply_incomplete = is_read_header_sent_ && pending_count_ > 0;
-  if (is_piece_pending_ || is_reply_incomplete || is_waiting_for_size()) return set_paused(true);
+  if (is_piece_pending_ || is_reply_incomplete) return set_paused(true);
   if (is_splitting_ && count_pieces(*next_request_) > 1) return advance_split_request();
   set_paused(!reserve_memory(*next_request_));
   if (is_paused_ || parser_.find_incomplete_write() != nullptr) return;
@@ -264,7 +263,7 @@ void ServerConnection::advance_split_request() {
   Request piece = *next_request_;
   if (needs_single_reply(piece) && !is_read_header_sent_ && piece_status_.ok()) {
     if (checked_length_ < piece.range.length) {
-      piece.range = get_first_piece(
+      piece.range = get_first_io_piece(
           {piece.range.offset + checked_length_, piece.range.length - checked_length_});
       if (!reserve_memory(piece)) return set_paused(true);
       checked_length_ += piece.range.length;
@@ -274,7 +273,7 @@ void ServerConnection::advance_split_request() {
     flush_output();
     is_read_header_sent_ = true;
   }
-  piece.range = get_first_piece(piece.range);
+  piece.range = get_first_io_piece(piece.range);
   if (!reserve_memory(piece)) return set_paused(true);
   if (piece.command == Command::kRead) return start_piece(std::move(piece));
   stream_->set_read_size(piece.range.length);
@@ -320,11 +319,6 @@ bool ServerConnection::reserve_memory(const Request& request) {
   return false;
 }
 
-bool ServerConnection::is_waiting_for_size() const {
-  return server_.is_size_doubtful_ &&
-         !check_request_range(next_request_->range, server_.volume_->get_size()).ok();
-}
-
 bool ServerConnection::needs_single_reply(const Request& request) const {
   return request.command == Command::kRead &&
          (!negotiation_.has_structured_replies() || (request.flags & kCommandDontFragment) != 0);
@@ -340,11 +334,21 @@ void ServerConnection::set_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) == is_paused) return;
   if (!is_paused) return stream_->resume_reading();
   stream_->pause_reading();
-  server_.schedule_peer_check();
+  schedule_peer_check();
+}
+
+void ServerConnection::schedule_peer_check() {
+  if (peer_check_timer_.is_pending()) return;
+  peer_check_timer_.start(kPeerCheckInterval, [this] {
+    if (!is_paused_ || is_closed()) return;
+    close_if_peer_closed();
+    split_blocked_request();
+    schedule_peer_check();
+  });
 }
 
 MemoryAccount& ServerConnection::get_account(const Request& request) const {
-  return request.is_write() ? server_.write_memory_ : server_.read_memory_;
+  return server_.get_account(request.is_write());
 }
 
 // The volume checks the range.
@@ -390,8 +394,7 @@ void ServerConnection::start_request(Request request, MemoryReservation memory) 
     send_status(request, status);
     return finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
   }
-  server_.order_request(*this, request);
-  if (is_closed()) return;
+  if (!order_request(request.range, request.is_write())) return;
   ++pending_count_;
   if (request.command == Command::kRead) return start_read(request, std::move(memory));
   if (request.is_write()) return start_write(std::move(request), std::move(memory));
@@ -408,9 +411,9 @@ void ServerConnection::start_read(const Request& request, MemoryReservation memo
   read->pieces.resize(piece_count);
   ByteRange rest = request.range;
   for (Buffer& data : read->pieces) {
-    const ByteRange piece = get_first_piece(rest);
+    const ByteRange piece = get_first_io_piece(rest);
     rest = {piece.get_end(), rest.length - piece.length};
-    server_.volume_->read(
+    volume_.read(
         piece, scope_.wrap([this, read, &data, overhead = read->memory.split_off(kRequestOverhead)](
                                Result<Buffer> result) mutable {
           read->status.Update(result.status());
@@ -427,46 +430,16 @@ void ServerConnection::start_read(const Request& request, MemoryReservation memo
   }
 }
 
-// A restored write is repeatable only if the previous process has saved it as such.
-AttachedVolume::WriteCallback ServerConnection::track_write(const Request& request,
-                                                            MemoryReservation memory,
-                                                            bool is_repeatable) {
-  ++pending_write_count_;
-  return scope_.wrap(
-      [this, request, is_repeatable, memory = std::move(memory)](const Status& status) mutable {
-        --pending_write_count_;
-        if (is_repeatable_write_error(status) && is_repeatable && !server_.volume_->is_suspended())
-          return submit_write(request, std::move(memory));
-        --pending_count_;
-        if (is_suspending_ && is_repeatable && is_repeatable_after_resume(status)) {
-          cancelled_requests_.push_back({request, /*is_repeatable=*/true});
-        } else {
-          send_status(request, status);
-        }
-        finish_request(request, std::move(memory), /*has_buffered_reply=*/false);
-        advance();
-      });
-}
-
 void ServerConnection::start_write(Request request, MemoryReservation memory) {
   if (request.command == Command::kWrite && request.payload.size() < kMaxCopiedPayloadSize &&
-      server_.write_memory_.get_used_size() > kMaxUncopiedBacklog) {
+      get_account(request).get_used_size() > kMaxUncopiedBacklog) {
     request.payload = Buffer::copy_from(request.payload.as_span());
   }
-  submit_write(request, std::move(memory));
-}
-
-void ServerConnection::submit_write(const Request& request, MemoryReservation memory) {
-  AttachedVolume::WriteCallback on_done =
-      track_write(request, std::move(memory), /*is_repeatable=*/true);
-  if (request.command != Command::kWrite) {
-    return server_.volume_->write_zeros(request.range, std::move(on_done));
-  }
-  server_.volume_->write(request.range.offset, request.payload, std::move(on_done));
+  submit_write(request.range, request.payload, make_write_callback(request, std::move(memory)));
 }
 
 void ServerConnection::start_block_status(const Request& request, MemoryReservation memory) {
-  server_.volume_->get_block_status(
+  volume_.get_block_status(
       request.range, scope_.wrap([this, request, memory = std::move(memory)](
                                      const Result<BlockStatus>& status) mutable {
         --pending_count_;

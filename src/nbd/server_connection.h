@@ -8,58 +8,39 @@
 #include <optional>
 #include <string>
 
-#include "client/block_client.h"
-#include "common/callback_scope.h"
+#include "front_end/connection.h"
+#include "front_end/request_memory.h"
 #include "io/stream.h"
 #include "nbd/negotiation.h"
 #include "nbd/parser.h"
-#include "nbd/request_memory.h"
-#include "protocol/payload_file.h"
 
 namespace bulkhead::nbd {
 
-class VolumeServer;
-
 // One NBD client of a VolumeServer. A request reserves its memory before its payload is read, and
 // keeps it until its reply has been sent.
-class ServerConnection final : private MemoryAccount::Waiter {
+class ServerConnection final : public FrontEndConnection, private MemoryAccount::Waiter {
  public:
   // Reading pauses at these limits, which count unanswered requests and unsent replies.
   static constexpr std::size_t kMaxRequestCount = 4096;
   static constexpr std::uint64_t kMaxBufferedSize = 64 * kMiB;
 
-  ServerConnection(VolumeServer& server, std::unique_ptr<Stream> stream, std::uint64_t index);
-  ServerConnection(const ServerConnection&) = delete;
-  ServerConnection& operator=(const ServerConnection&) = delete;
-  ~ServerConnection() { drop_next_request(); }
+  // See Negotiation for `export_names`.
+  ServerConnection(VolumeServer& server, std::unique_ptr<Stream> stream,
+                   std::vector<std::string> export_names);
+  ~ServerConnection() override { drop_next_request(); }
 
-  // Begins the handshake, or continues a request that has waited for the volume's size.
-  void start();
-  // Takes no more requests, and closes after answering those that it has.
-  void drain();
-  void close_if_peer_closed();
-  // If the next request waits only for memory that other volumes hold, serves it one piece at a
-  // time within this volume's guaranteed memory. Those volumes may be stalled for any time.
-  void split_blocked_request();
+  // Begins the handshake, which is the only statement of the volume's size.
+  void start() override;
+  void drain() override;
+  [[nodiscard]] bool has_client() const override { return state_ <= State::kServing; }
 
-  // For an upgrade: pause, suspend the volume, and then save. The saved state lacks the stream's
-  // bytes, which `on_released` receives.
-  void pause_for_suspension();
-  pb::SavedConnection save_state(PayloadWriter& payloads,
-                                 absl::AnyInvocable<void(ReleasedSocket)> on_released);
-  // Call it instead of start(), after the volume has been resumed.
-  void restore_state(const pb::SavedConnection& saved, const PayloadReader& payloads);
-  // Call it once every connection is restored. A request may detect another client's exit, which
-  // withdraws the saved writes, and only a restored connection submits its writes again.
-  void resume_requests() { advance(); }
+  void pause_for_suspension() override;
+  void save_state(PayloadWriter& payloads, SaveCallback on_saved) override;
   // Adds the unsent replies.
-  void collect_payloads(PayloadWriter& payloads) const;
-
-  [[nodiscard]] std::uint64_t get_index() const { return index_; }
-  [[nodiscard]] bool has_client() const { return state_ <= State::kServing; }
-  [[nodiscard]] bool is_paused() const { return is_paused_; }
-  [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
-  [[nodiscard]] bool has_pending_write() const { return pending_write_count_ > 0; }
+  void collect_payloads(PayloadWriter& payloads) const override;
+  // Call it after the volume has been resumed.
+  void restore_state(const pb::SavedConnection& saved, const PayloadReader& payloads);
+  void resume_requests() override { advance(); }
 
  private:
   enum class State { kNew, kServing, kDraining, kClosing, kClosed };
@@ -79,31 +60,34 @@ class ServerConnection final : private MemoryAccount::Waiter {
     MemoryReservation memory;
   };
 
+  [[nodiscard]] bool has_peer_closed() const override { return stream_->has_peer_closed(); }
+  void handle_close() override;
   void handle_data(Buffer bytes);
   void handle_option(const Option& option);
   void handle_reservation(MemoryReservation reservation) override;
   // Does all that the limits allow. Every event ends with it.
   void advance();
+  // If the next request waits only for memory that other volumes hold, serves it one piece at a
+  // time within this volume's guaranteed memory. Those volumes may be stalled for any time.
+  void split_blocked_request();
   void advance_split_request();
   // Also removes `piece` from the front of `next_request_`.
   void start_piece(Request piece);
   void submit_piece(Request piece);
   void release_sent_replies();
   [[nodiscard]] bool reserve_memory(const Request& request);
-  [[nodiscard]] bool is_waiting_for_size() const;
   [[nodiscard]] bool needs_single_reply(const Request& request) const;
   void drop_next_request();
   void set_paused(bool is_paused);
-  void close();
+  // A connection that is not reading gets no event when its client goes.
+  void schedule_peer_check();
 
   [[nodiscard]] MemoryAccount& get_account(const Request& request) const;
   [[nodiscard]] Status check_request(const Request& request) const;
   void start_request(Request request, MemoryReservation memory);
   void start_read(const Request& request, MemoryReservation memory);
   void start_write(Request request, MemoryReservation memory);
-  void submit_write(const Request& request, MemoryReservation memory);
-  AttachedVolume::WriteCallback track_write(const Request& request, MemoryReservation memory,
-                                            bool is_repeatable);
+  auto make_write_callback(const Request& request, MemoryReservation memory);
   void restore_unanswered_request(const Request& request, bool is_repeatable);
   void start_block_status(const Request& request, MemoryReservation memory);
   void finish_request(const Request& request, MemoryReservation memory, bool has_buffered_reply);
@@ -115,9 +99,7 @@ class ServerConnection final : private MemoryAccount::Waiter {
   void append_chunk_header(ChunkType type, std::uint64_t cookie, std::size_t length);
   void flush_output(Buffer payload = {});
 
-  VolumeServer& server_;
   std::unique_ptr<Stream> stream_;
-  const std::uint64_t index_;  // Among all that the server has had.
   Parser parser_;
   Negotiation negotiation_;
   State state_ = State::kNew;
@@ -144,13 +126,12 @@ class ServerConnection final : private MemoryAccount::Waiter {
   bool is_read_header_sent_ = false;
 
   std::size_t pending_count_ = 0;  // Requests that the volume holds.
-  std::size_t pending_write_count_ = 0;
   std::list<PendingRead> pending_reads_;
   std::deque<UnsentReply> unsent_replies_;
   std::uint64_t buffered_size_ = 0;  // Of both.
   std::uint64_t output_position_ = 0;
   std::string output_;  // The reply being built. A member, to keep its allocation.
-  CallbackScope scope_;
+  Timer peer_check_timer_;
 };
 
 }  // namespace bulkhead::nbd

@@ -22,8 +22,11 @@ TEST(SuspendedExportTest, ExportsKeepTheirSocketsAndAreUnpackedOnlyOnce) {
   unsigned counter = 0;
   for (SuspendedExport& entry : exports) {
     entry.listener = FileDescriptor(::eventfd(++counter, 0));
-    while (entry.sockets.size() < 100) {
-      entry.sockets.emplace_back(::eventfd(++counter, 0));
+    entry.state.mutable_attachment();
+    while (entry.descriptors.size() < 50) {
+      for (FileDescriptor& descriptor : entry.descriptors.emplace_back(2)) {
+        descriptor = FileDescriptor(::eventfd(++counter, 0));
+      }
       entry.state.add_connections()->set_input(std::to_string(counter));
     }
   }
@@ -33,10 +36,20 @@ TEST(SuspendedExportTest, ExportsKeepTheirSocketsAndAreUnpackedOnlyOnce) {
   exports = unpack_exports(queue).value();
   ASSERT_EQ(exports.size(), 3);
   EXPECT_EQ(read_counter(exports[2].listener), 203);
-  EXPECT_EQ(read_counter(exports[2].sockets.at(99)), 303);
-  EXPECT_EQ(exports[2].state.connections(99).input(), "303");
+  EXPECT_EQ(read_counter(exports[2].descriptors.at(49).at(1)), 303);
+  EXPECT_EQ(exports[2].state.connections(49).input(), "303");
   EXPECT_EQ(exports[2].payloads.get_payload(payload).as_string_view(), "data");
   EXPECT_TRUE(unpack_exports(queue).value().empty());
+}
+
+TEST(SuspendedExportTest, StateWithoutAttachmentIsRefusedAndStaysQueued) {
+  std::vector<SuspendedExport> exports(1);
+  exports[0].listener = FileDescriptor(::eventfd(0, 0));
+  PayloadWriter payloads;
+  const FileDescriptor queue = pack_exports(exports, payloads).value();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_TRUE(absl::IsFailedPrecondition(unpack_exports(queue).status()));
+  }
 }
 
 TEST(SuspendedExportTest, UnknownFormatIsRefusedAndStaysQueued) {

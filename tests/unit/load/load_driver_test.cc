@@ -4,7 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "sim/process.h"
-#include "tests/unit/nbd/fakes.h"
+#include "tests/unit/front_end/fake_volume.h"
 #include "tools/load/report.h"
 
 namespace bulkhead::load {
@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 class LoadDriverTest : public testing::Test {
  protected:
   void start_load() {
-    auto device = std::make_unique<nbd::FakeVolume>();
+    auto device = std::make_unique<FakeVolume>();
     device_ = device.get();
     device->content.resize(2 * kMiB);
     std::vector<TenantVolume> volumes;
@@ -55,7 +55,7 @@ class LoadDriverTest : public testing::Test {
   sim::Process process_{world_, {Role::kAgent, "", "host"}};
   RunRecord run_{.groups = {"all"}};
   std::optional<LoadDriver> driver_;
-  nbd::FakeVolume* device_ = nullptr;
+  FakeVolume* device_ = nullptr;
   bool is_stalled_ = false;
   Timer timer_{process_};
 };

@@ -1,12 +1,13 @@
 #pragma once
 
-#include <algorithm>
-#include <deque>
 #include <optional>
+#include <set>
 
 #include "common/check.h"
-#include "nbd/volume_server.h"
+#include "front_end/volume_server.h"
+#include "nbd/server_connection.h"
 #include "sim/process.h"
+#include "tests/unit/front_end/fake_volume.h"
 
 namespace bulkhead::nbd {
 
@@ -73,95 +74,43 @@ class FakeStream final : public Stream {
   std::optional<Identity> identity_;
 };
 
-// A volume in memory, whose requests wait for complete_requests().
-class FakeVolume final : public ResumableVolume {
+// Adds connections to `server`, whose streams are fakes. The server owns those.
+class FakeFrontEnd final : public FrontEnd {
  public:
-  void read(ByteRange range, ReadCallback on_done) override {
-    enqueue(range, std::move(on_done), [this, range] {
-      return Buffer::copy_from(std::string_view(content).substr(range.offset, range.length));
-    });
+  explicit FakeFrontEnd(VolumeServer& server) : server_(server) {}
+
+  FakeStream* add_stream() {
+    auto stream = std::make_unique<FakeStream>();
+    streams.push_back(stream.get());
+    last_connection_ = &server_.add_connection<ServerConnection>(std::move(stream),
+                                                                 std::vector<std::string>{"data"});
+    return streams.back();
   }
 
-  void write(std::uint64_t offset, Buffer data, WriteCallback on_done) override {
-    enqueue({offset, data.size()}, std::move(on_done), [this, offset, data] {
-      content.replace(offset, data.size(), data.as_string_view());
-      return Status();
-    });
+  Status create_endpoint() override { return {}; }
+  void release_endpoint(SuspendedExport&) override {}
+  Status adopt_endpoint(SuspendedExport&) override { return {}; }
+  void restore_connection(const pb::SavedConnection& saved, std::vector<FileDescriptor>,
+                          const PayloadReader& payloads) override {
+    FakeStream* stream = add_stream();
+    stream->input = saved.input();
+    stream->is_peer_closed = exited_indexes.contains(streams.size() - 1);
+    last_connection_->restore_state(saved, payloads);
   }
 
-  void write_zeros(ByteRange range, WriteCallback on_done) override {
-    enqueue(range, std::move(on_done), [this, range] {
-      content.replace(range.offset, range.length, range.length, '\0');
-      return Status();
-    });
-  }
-
-  // Reports each nonzero byte as a range of its own.
-  void get_block_status(ByteRange range, BlockStatusCallback on_done) override {
-    enqueue(range, std::move(on_done), [this, range]() -> Result<BlockStatus> {
-      if (range.length == 0) return absl::OutOfRangeError("empty range");
-      BlockStatus status{.described_length = range.length};
-      for (std::uint64_t offset = range.offset; offset < range.get_end(); ++offset) {
-        if (content[offset] != 0) status.data_ranges.push_back({offset, 1});
-      }
-      return status;
-    });
-  }
-
-  void settle_requests(Callback on_settled) override {
-    barrier_indexes.push_back(pending.size());
-    pending.push_back(std::move(on_settled));
-  }
-
-  // It drops the pending writes instead of saving them.
-  void suspend(PayloadWriter&, absl::AnyInvocable<void(pb::SavedVolume)> on_saved) override {
-    failure = absl::CancelledError("suspended");
-    pending.emplace_back([on_saved = std::move(on_saved)]() mutable { on_saved({}); });
-  }
-
-  void resume(const pb::SavedVolume&, const PayloadReader&) override {}
-  void collect_payloads(PayloadWriter&) const override {}
-
-  void raise_size(std::uint64_t size) override { content.resize(std::max(size, get_size())); }
-  void refresh_config(WriteCallback) override {}
-  void restore_idle_session() override {}
-  void refresh_attachment(const pb::VolumeConfig&) override {}
-  void wait_for_writes(ByteRange range, WriteCallback on_done) override {
-    enqueue(range, std::move(on_done), [] { return Status(); });
-  }
-
-  [[nodiscard]] bool overlaps_pending_write(ByteRange) const override { return true; }
-  [[nodiscard]] std::uint64_t get_size() const override { return content.size(); }
-
-  void complete_requests() {
-    for (Callback& request : std::exchange(pending, {})) request();
-  }
-
-  std::string content = std::string(2 * kBlockSize, '\0');
-  std::deque<Callback> pending;
-  std::vector<std::size_t> barrier_indexes;  // In `pending`.
-  Status failure;
+  std::vector<FakeStream*> streams;
+  std::set<std::size_t> exited_indexes;  // Of the restored streams whose peer has closed.
 
  private:
-  template <typename Function, typename Execute>
-  void enqueue(ByteRange range, Function on_done, Execute execute) {
-    pending.emplace_back([this, range, on_done = std::move(on_done), execute]() mutable {
-      if (!failure.ok()) return on_done(failure);
-      if (range.offset > get_size() || range.length > get_size() - range.offset) {
-        return on_done(absl::OutOfRangeError("past the end"));
-      }
-      on_done(execute());
-    });
-  }
+  VolumeServer& server_;
+  ServerConnection* last_connection_ = nullptr;
 };
 
 // A server of a fake volume named "data", and its first connection.
 struct FakeServer {
   // The server owns the stream.
   FakeStream* connect() {
-    auto owned_stream = std::make_unique<FakeStream>();
-    FakeStream* new_stream = owned_stream.get();
-    server.add_connection(std::move(owned_stream));
+    FakeStream* new_stream = FakeFrontEnd(server).add_stream();
     server.start_connections();
     return new_stream;
   }
@@ -171,7 +120,7 @@ struct FakeServer {
   sim::World world;
   sim::Process process{world, {Role::kAgent, "", "agent"}};
   MemoryPool pool{process};
-  VolumeServer server{process, pool, std::make_unique<FakeVolume>(), {"data"}};
+  VolumeServer server{process, pool, std::make_unique<FakeVolume>()};
   FakeVolume& volume = dynamic_cast<FakeVolume&>(server.get_volume());
   FakeStream* stream = connect();
 };

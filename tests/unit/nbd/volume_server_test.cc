@@ -1,4 +1,4 @@
-#include "nbd/volume_server.h"
+#include "front_end/volume_server.h"
 
 #include <gtest/gtest.h>
 
@@ -11,6 +11,11 @@ namespace {
 
 std::string encode_write(const std::string& data) {
   return encode_request(Command::kWrite, 0, data.size()) + data;
+}
+
+PayloadReader map_payloads(PayloadWriter& payloads) {
+  EXPECT_TRUE(payloads.write_payloads().ok());
+  return PayloadReader::map_file(FileDescriptor(::dup(payloads.get_file().get()))).value();
 }
 
 class VolumeServerTest : public testing::Test, protected FakeServer {
@@ -65,9 +70,7 @@ TEST_F(VolumeServerTest, OnlyALiveClientThatHasNotDisconnectedIsCounted) {
 
 TEST_F(VolumeServerTest, ConnectionThatWasAddedAfterARefreshBeganWaitsForTheNext) {
   const std::uint64_t count = server.get_added_count();
-  auto owned_stream = std::make_unique<FakeStream>();
-  const FakeStream& later = *owned_stream;
-  server.add_connection(std::move(owned_stream));
+  const FakeStream& later = *FakeFrontEnd(server).add_stream();
   server.start_connections(count);
   EXPECT_TRUE(later.output.empty());
   server.start_connections(count + 1);
@@ -97,7 +100,7 @@ TEST_F(VolumeServerTest, WriteThatIsWithdrawnDuringASuspensionIsSubmittedAgain) 
   ASSERT_EQ(volume.pending.size(), 1);
 
   PayloadWriter payloads;
-  server.suspend(payloads, [](const pb::SavedExport&, const auto&) {});
+  server.suspend({}, payloads, [](SuspendedExport) {});
   volume.failure = withdrawal;
   volume.pending.pop_back();  // The suspension has yet to take effect.
   volume.complete_requests();
@@ -118,7 +121,7 @@ class HeldWriteUpgradeTest : public testing::TestWithParam<bool> {
     sim::Process process;
     BlockClient client{process, process};
     MemoryPool pool{process};
-    VolumeServer server{process, pool, client.open_volume(make_attachment()), {"data"}};
+    VolumeServer server{process, pool, client.open_volume(make_attachment())};
   };
 
   static VolumeAttachment make_attachment() {
@@ -136,9 +139,7 @@ class HeldWriteUpgradeTest : public testing::TestWithParam<bool> {
   }
 
   FakeStream* connect_client() {
-    auto stream = std::make_unique<FakeStream>();
-    FakeStream* client = stream.get();
-    first_.server.add_connection(std::move(stream));
+    FakeStream* client = FakeFrontEnd(first_.server).add_stream();
     first_.server.start_connections();
     client->deliver(encode_handshake(false));
     client->take_output();
@@ -153,28 +154,22 @@ class HeldWriteUpgradeTest : public testing::TestWithParam<bool> {
   }
 
   void start_suspension() {
-    first_.server.suspend(
-        payloads_, [this](pb::SavedExport state, const auto&) { saved_ = std::move(state); });
+    first_.server.suspend({}, payloads_,
+                          [this](SuspendedExport state) { saved_ = std::move(state); });
   }
 
   // Returns the successor's stream for the last of `clients`, which are the open connections.
   FakeStream* finish_upgrade(const std::vector<FakeStream*>& clients) {
     world_.run_for(std::chrono::milliseconds(1));
-    std::vector<std::unique_ptr<Stream>> streams;
-    FakeStream* last_stream = nullptr;
-    for (FakeStream* client : clients) {
-      client->finish_release();
-      auto stream = std::make_unique<FakeStream>();
-      stream->is_peer_closed = client->is_peer_closed;
-      last_stream = stream.get();
-      streams.push_back(std::move(stream));
+    FakeFrontEnd front_end(second_.server);
+    for (std::size_t index = 0; index < clients.size(); ++index) {
+      clients[index]->finish_release();
+      if (clients[index]->is_peer_closed) front_end.exited_indexes.insert(index);
     }
-    EXPECT_TRUE(payloads_.write_payloads().ok());
-    second_.server.resume(
-        saved_, PayloadReader::map_file(FileDescriptor(::dup(payloads_.get_file().get()))).value(),
-        std::move(streams));
+    saved_.payloads = map_payloads(payloads_);
+    second_.server.resume(std::move(saved_), front_end);
     world_.run_for(std::chrono::seconds(1));
-    return last_stream;
+    return front_end.streams.back();
   }
 
   void expect_only_live_write_waits(const FakeStream& live_client) const {
@@ -187,7 +182,7 @@ class HeldWriteUpgradeTest : public testing::TestWithParam<bool> {
 
   sim::World world_;
   PayloadWriter payloads_;
-  pb::SavedExport saved_;
+  SuspendedExport saved_;
   Agent first_{world_};
   Agent second_{world_};
 };
@@ -224,22 +219,16 @@ TEST_P(HeldWriteUpgradeTest, ExitThatARestoredRequestDetectsFailsNoWriteOfALater
 
 // Suspends `server`, and returns the stream of its only connection in `successor`.
 FakeStream* pass_on_connection(FakeServer& server, VolumeServer& successor) {
-  pb::SavedExport saved;
+  SuspendedExport saved;
   PayloadWriter payloads;
-  server.server.suspend(payloads,
-                        [&](pb::SavedExport state, const auto&) { saved = std::move(state); });
+  server.server.suspend({}, payloads, [&](SuspendedExport state) { saved = std::move(state); });
   server.volume.failure = absl::CancelledError("suspended");
   while (!server.stream->finish_release) server.volume.complete_requests();
   server.stream->finish_release();
-  std::vector<std::unique_ptr<Stream>> streams;
-  auto* stream =
-      dynamic_cast<FakeStream*>(streams.emplace_back(std::make_unique<FakeStream>()).get());
-  stream->input = saved.connections(0).input();
-  EXPECT_TRUE(payloads.write_payloads().ok());
-  successor.resume(
-      saved, PayloadReader::map_file(FileDescriptor(::dup(payloads.get_file().get()))).value(),
-      std::move(streams));
-  return stream;
+  saved.payloads = map_payloads(payloads);
+  FakeFrontEnd front_end(successor);
+  successor.resume(std::move(saved), front_end);
+  return front_end.streams.at(0);
 }
 
 TEST(VolumeServerUpgradeTest, ClientReceivesTheSameBytesAfterAnUpgradeAtAnyByte) {
@@ -254,32 +243,13 @@ TEST(VolumeServerUpgradeTest, ClientReceivesTheSameBytesAfterAnUpgradeAtAnyByte)
   for (std::size_t index = 0; index <= input.size(); ++index) {
     FakeServer first;
     first.stream->deliver(input.substr(0, index));
-    VolumeServer successor(first.process, first.pool, std::make_unique<FakeVolume>(), {"data"});
+    VolumeServer successor(first.process, first.pool, std::make_unique<FakeVolume>());
     FakeStream* stream = pass_on_connection(first, successor);
     stream->deliver(input.substr(index));
     dynamic_cast<FakeVolume&>(successor.get_volume()).complete_requests();
     ASSERT_EQ(stream->output, reference.stream->output) << "index=" << index;
     ASSERT_TRUE(stream->is_closing);
   }
-}
-
-TEST_F(VolumeServerTest, SuccessorWithAnOutdatedSizeFailsNoValidRequest) {
-  volume.content.resize(8 * kBlockSize);
-  stream->deliver(encode_handshake(false));
-  stream->take_output();
-  stream->deliver(encode_request(Command::kRead, 4 * kBlockSize, 1));
-  VolumeServer successor(process, pool, std::make_unique<FakeVolume>(), {"data"});
-  auto& next_volume = dynamic_cast<FakeVolume&>(successor.get_volume());
-  FakeStream* client = pass_on_connection(*this, successor);
-  client->deliver(encode_request(Command::kTrim, 7 * kBlockSize, 1));
-  next_volume.complete_requests();
-  const std::string success =
-      encode_integers(kSimpleReplyMagic, ErrorCode::kNone, std::uint64_t{7});
-  EXPECT_EQ(client->take_output(), success + '\0');
-  next_volume.content.resize(8 * kBlockSize);
-  successor.start_connections();
-  next_volume.complete_requests();
-  EXPECT_EQ(client->take_output(), success);
 }
 
 // Other volumes hold the whole pool.
@@ -399,7 +369,7 @@ class FullPoolUpgradeTest : public FullPoolTest, public testing::WithParamInterf
 TEST_P(FullPoolUpgradeTest, SuccessorContinuesASimpleReadAtAnyPiece) {
   start_read();
   serve_requests(*stream, volume, GetParam());
-  VolumeServer successor(process, pool, std::make_unique<FakeVolume>(), {"data"});
+  VolumeServer successor(process, pool, std::make_unique<FakeVolume>());
   auto& next_volume = dynamic_cast<FakeVolume&>(successor.get_volume());
   next_volume.content = volume.content;
   FakeStream* client = pass_on_connection(*this, successor);
@@ -417,7 +387,7 @@ TEST_F(FullPoolTest, SuccessorReportsTheErrorOfAPendingPiece) {
   run_timers();
   stream->deliver();
   ASSERT_EQ(volume.pending.size(), 1);
-  VolumeServer successor(process, pool, std::make_unique<FakeVolume>(), {"data"});
+  VolumeServer successor(process, pool, std::make_unique<FakeVolume>());
   auto& next_volume = dynamic_cast<FakeVolume&>(successor.get_volume());
   next_volume.content.resize(8 * kMiB);
   FakeStream* client = pass_on_connection(*this, successor);

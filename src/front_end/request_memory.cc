@@ -1,10 +1,10 @@
-#include "nbd/request_memory.h"
+#include "front_end/request_memory.h"
 
 #include <algorithm>
 
 #include "common/check.h"
 
-namespace bulkhead::nbd {
+namespace bulkhead {
 namespace {
 
 std::uint64_t get_borrowed_size(std::uint64_t used_size) {
@@ -94,4 +94,4 @@ void MemoryAccount::set_used_size(std::uint64_t size) {
   pool_.used_size_ += get_borrowed_size(size);
 }
 
-}  // namespace bulkhead::nbd
+}  // namespace bulkhead

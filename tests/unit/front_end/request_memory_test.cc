@@ -1,11 +1,11 @@
-#include "nbd/request_memory.h"
+#include "front_end/request_memory.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
 #include "sim/process.h"
 
-namespace bulkhead::nbd {
+namespace bulkhead {
 namespace {
 
 // An account and all that it has granted.
@@ -92,4 +92,4 @@ RC_GTEST_PROP(RequestMemoryProperty, StaysWithinItsBoundsAndGrantsEveryRequest,
 }
 
 }  // namespace
-}  // namespace bulkhead::nbd
+}  // namespace bulkhead

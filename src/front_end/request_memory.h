@@ -7,7 +7,7 @@
 #include "common/types.h"
 #include "io/runtime.h"
 
-namespace bulkhead::nbd {
+namespace bulkhead {
 
 class MemoryAccount;
 
@@ -108,4 +108,4 @@ class MemoryAccount {
   bool is_listed_ = false;  // In the pool's waiting_accounts_.
 };
 
-}  // namespace bulkhead::nbd
+}  // namespace bulkhead
