@@ -84,3 +84,18 @@ add_model_controls(attachment BUGS ATTACH_BY_HOST_NAME NO_REVISION DETACH_ANY_HO
 
 add_model_test(resize full_servers holds)
 add_model_controls(resize BUGS UNCONFIRMED_RESIZE ONE_CONFIRMATION)
+
+add_model_test(credits all_records holds HAS_TRIMS=1 HAS_SNAPSHOTS=1 HAS_ROW_LOSS=1)
+add_model_test(credits three_records holds MAX_SEQUENCE=3 HAS_SNAPSHOTS=1 HAS_ROW_LOSS=1)
+add_model_test(credits witness fails WITNESS=1)
+add_model_controls(credits BUGS DEBIT_BY_PEER_ROWS VOLATILE_CREDIT RELEASE_ON_UNPAIR RELEASE_ON_SEAL
+                   SHRINK_ALONE TRUST_STATEMENT_DURING_SHRINK FORGET_LATER_DEBITS NO_ROW_QUERY
+                   KEEP_ROWS_ACROSS_CUTOVER FETCH_ALONE)
+add_model_controls(credits MACROS HAS_TRIMS=1 BUGS
+                   FREE_SHARED_TRIM FREE_UNSHARED_TRIM TRIM_PROVES_ROW FREE_ROW_ALONE)
+add_model_controls(credits MACROS HAS_SNAPSHOTS=1 BUGS
+                   KEEP_ROWS_ACROSS_SNAPSHOT ACCEPT_ROWS_BEFORE_SNAPSHOT)
+
+add_model_test(pool two_shards holds)
+add_model_controls(pool BUGS SHRINK_QUOTA_BEFORE_CHECKPOINT QUOTA_OMITS_CREDIT QUOTA_KEEPS_SIZE
+                   PROMOTE_WITHOUT_ROWS NO_EVICTION_FOR_CREDIT PIN_WITH_HEAD_CREDIT)
