@@ -115,6 +115,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Volumes in zone {{ $labels.zone }} have both replicas in one rack.
+      - alert: BulkheadReplicasShareDomain
+        expr: >-
+          max by (zone) (bulkhead_zone_shared_domain_volumes + bulkhead_zone_shared_domain_standbys) > 0
+          unless max by (zone) (delta(bulkhead_zone_shared_domain_volumes[1h]) + delta(bulkhead_zone_shared_domain_standbys[1h])) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Volumes in zone {{ $labels.zone }} have two copies in one failure domain, and their number does not fall.
+      - alert: BulkheadServerWithoutDomain
+        expr: max by (zone) (bulkhead_zone_unlabeled_servers) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Zone {{ $labels.zone }} has failure domains, but some of its servers are in none.
       - alert: BulkheadSpareSpaceLow
         expr: min by (zone) (bulkhead_zone_spare_bytes / bulkhead_zone_capacity_bytes) < 0.1
         for: 15m

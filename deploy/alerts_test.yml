@@ -142,6 +142,25 @@ tests:
           - {labels: '{alertname="BulkheadReplicasShareRack",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadSpareSpaceLow",zone="a"}', value: 1}
 
+  - name: failure domains
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_zone_shared_domain_volumes{zone="a"}', values: 5x70}
+      - {series: 'bulkhead_zone_shared_domain_standbys{zone="a"}', values: 0x70}
+      - {series: 'bulkhead_zone_shared_domain_volumes{zone="b"}', values: 500-1x70}
+      - {series: 'bulkhead_zone_shared_domain_standbys{zone="b"}', values: 9x70}
+      - {series: 'bulkhead_zone_shared_domain_volumes{zone="c"}', values: 0x70}
+      - {series: 'bulkhead_zone_shared_domain_standbys{zone="c"}', values: 2x70}
+      - {series: 'bulkhead_zone_unlabeled_servers{zone="a"}', values: 3x30 0x40}
+      - {series: 'bulkhead_zone_unlabeled_servers{zone="b"}', values: 3x70}
+    promql_expr_test:
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="BulkheadReplicasShareDomain",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadReplicasShareDomain",zone="c"}', value: 1}
+          - {labels: '{alertname="BulkheadServerWithoutDomain",zone="b"}', value: 1}
+
   - name: forecasts
     interval: 1m
     input_series:

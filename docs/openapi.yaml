@@ -652,6 +652,20 @@ paths:
       operationId: get_rack_stop_forecast
       summary: Say what would happen if all servers of a rack stopped now (operators)
       responses: {"200": *stop_forecast, default: *error}
+  /v1/zones/{zone}/domains/{domain}/mode:
+    parameters: [*timeout, *zone, &domain {name: domain, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: set_domain_mode
+      summary: Set the mode of all servers that a failure domain has now, in one step (operators)
+      parameters: [{$ref: "#/components/parameters/SettingsRevision"}]
+      requestBody: *mode_body
+      responses: {"200": *recovery_status, default: *error}
+  /v1/zones/{zone}/domains/{domain}/stop-forecast:
+    parameters: [*timeout, *zone, *domain]
+    get:
+      operationId: get_domain_stop_forecast
+      summary: Say what would happen if all servers of a failure domain stopped now (operators)
+      responses: {"200": *stop_forecast, default: *error}
   /v1/zones/{zone}/max-volume-size:
     parameters: [*timeout, *zone]
     get:
@@ -1297,6 +1311,12 @@ components:
           description: What rejoin and repair may use without a grant. It is part of a budget above 0.
           type: integer
         shared_rack_count: {type: integer, description: Volumes with both replicas in one rack}
+        domain_count: {type: integer, description: The failure domains of the zone's servers}
+        unlabeled_server_count: {type: integer, description: "Servers without a domain, in a zone with domains"}
+        shared_domain_count: {type: integer, description: Volumes with both replicas in one of several domains}
+        shared_domain_standby_count:
+          description: Standbys in the domain of a replica, in a zone with a third domain
+          type: integer
         granted_bytes_per_second: *count
         queued_count: *count
         active_count: *count
@@ -1360,6 +1380,10 @@ components:
       properties:
         zone: {type: string}
         servers: {type: array, items: {type: string}}
+        absent_servers:
+          description: The other servers that count as stopped, because they are down or in maintenance
+          type: array
+          items: {type: string}
         may_stop: {type: boolean, description: Whether the last three counts are 0 and both lists of ids are empty}
         expected_stall_seconds:
           description: The longest write stall. Null if some pair would wait for the servers' return
@@ -1451,6 +1475,7 @@ components:
       properties:
         name: {type: string}
         rack: {type: string}
+        domain: {type: [string, "null"], description: The failure domain}
         address: {type: string}
         is_up: {type: boolean, description: Whether all of its shards are up}
         is_resigning: {type: boolean, description: "It is stopping, or its disk is slow or hung"}

@@ -69,7 +69,7 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
     if (is_new || is_changed) update_copy(server, id);
   }
   if (state.copies.empty()) return;
-  schedule_event(expires_at - now_, [this, server] {
+  schedule_event(std::max(expires_at - now_, Duration()), [this, server] {
     if (now_ < servers_[server].grants_expire_at) return;
     std::vector<PairId> ids;
     for (const auto& [id, copy] : servers_[server].copies) ids.push_back(id);
@@ -122,7 +122,7 @@ bool FluidZone::prepare_candidate(std::size_t server, PairId id, bool is_standby
   const bool was_reserved = existing != state.candidates.end() && existing->second.is_reserved;
   const std::uint64_t other_bytes =
       state.provisioned_bytes - (was_reserved ? volume.size_bytes : 0);
-  if (other_bytes + volume.size_bytes > options_.server_capacity) return false;
+  if (other_bytes + volume.size_bytes > descriptions_[server].capacity_bytes()) return false;
   Candidate& candidate =
       state.candidates.try_emplace(id, Candidate{static_cast<double>(volume.stored_bytes)})
           .first->second;

@@ -51,7 +51,8 @@ void FluidZone::send_report(std::size_t server) {
   while (now_ - state.report_times.front() > kReportHistory) state.report_times.pop_front();
   report.set_provisioned_bytes(state.provisioned_bytes);
   report.set_is_snapshot_space_low(options_.has_snapshots &&
-                                   state.provisioned_bytes > options_.server_capacity / 100 * 96);
+                                   state.provisioned_bytes >
+                                       descriptions_[server].capacity_bytes() / 100 * 96);
   report.set_is_degraded_list_omitted(!std::exchange(state.is_degraded_list_outdated, false) &&
                                       state.has_leader_degraded_list);
   if (!report.is_degraded_list_omitted()) {

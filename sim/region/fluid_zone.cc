@@ -1,5 +1,6 @@
 #include "sim/region/fluid_zone.h"
 
+#include "common/check.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::region {
@@ -21,19 +22,29 @@ std::string FluidZone::get_server_name(std::size_t server) {
   return fmt::format("server-{}", server);
 }
 
-void FluidZone::add_server() {
+void FluidZone::add_server(std::optional<std::uint64_t> capacity) {
   const std::size_t server = servers_.size();
   pb::NodeDescription& description = descriptions_.emplace_back();
   description.mutable_member()->set_node_id(server + 1);
   description.mutable_member()->set_server_name(
       get_server_name(server / options_.nodes_per_server));
-  description.set_rack(fmt::format("rack-{}", server / options_.servers_per_rack));
-  description.set_capacity_bytes(options_.server_capacity);
+  const std::size_t rack = server / options_.servers_per_rack;
+  description.set_rack(fmt::format("rack-{}", rack));
+  if (options_.domain_count > 0) {
+    description.set_domain(fmt::format("domain-{}", rack % options_.domain_count));
+  }
+  description.set_capacity_bytes(capacity.value_or(options_.server_capacity));
   description.set_bandwidth_bytes_per_second(options_.server_bandwidth);
   servers_.emplace_back().index = scheduler_->add_node(description);
   if (servers_.size() >= options_.server_count) scheduler_->set_registered_nodes(descriptions_);
   schedule_event(Duration(random_() % kReportInterval.count()),
                  [this, server] { report_periodically(server); });
+}
+
+void FluidZone::set_domain(std::size_t server, const std::string& domain) {
+  descriptions_[server].set_domain(domain);
+  scheduler_->add_node(descriptions_[server]);
+  scheduler_due_at_ = now_;
 }
 
 void FluidZone::replace_leader() {
@@ -86,6 +97,8 @@ Result<PairId> FluidZone::create_volume(const FluidVolume& volume) {
 void FluidZone::set_server_up(std::size_t server, bool is_up) {
   servers_[server].is_up = is_up;
   if (is_up) servers_[server].restarted_at = now_;
+  // A grant that answers a report from before the outage would schedule an event in the past.
+  servers_[server].confirmed_report_at.reset();
   while (!is_up && !servers_[server].copies.empty()) {
     end_copy(server, servers_[server].copies.begin()->first);
   }
@@ -247,6 +260,7 @@ bool FluidZone::run_until(const std::function<bool()>& condition, Duration timeo
 }
 
 void FluidZone::advance_clock(Time time) {
+  BULKHEAD_CHECK(time >= now_, "the clock would go back by {} s", to_seconds(now_ - time));
   exposure_seconds_ +=
       static_cast<double>(degraded_count_ - unavailable_count_) * to_seconds(time - now_);
   now_ = time;

@@ -20,6 +20,7 @@ namespace bulkhead::region {
 struct ZoneOptions {
   std::size_t server_count = 12;
   std::size_t servers_per_rack = 1;
+  std::size_t domain_count = 0;  // The racks go to the domains in turn.
   std::uint64_t server_capacity = 64 * kGiB;
   std::uint64_t server_bandwidth = 1'250'000'000;
   std::uint64_t seed = 1;
@@ -111,7 +112,10 @@ class FluidZone {
 
   explicit FluidZone(ZoneOptions options);
 
-  void add_server();
+  // `capacity` defaults to ZoneOptions::server_capacity.
+  void add_server(std::optional<std::uint64_t> capacity = {});
+  // As if the server had restarted with this label. An empty `domain` removes it.
+  void set_domain(std::size_t server, const std::string& domain);
   Result<PairId> create_volume(const FluidVolume& volume);
   void set_server_up(std::size_t server, bool is_up);
   void set_link_up(std::size_t server, bool is_up);
@@ -134,6 +138,9 @@ class FluidZone {
   [[nodiscard]] Time get_time() const { return now_; }
   [[nodiscard]] const placement::Scheduler& get_scheduler() const { return *scheduler_; }
   [[nodiscard]] const std::deque<Server>& get_servers() const { return servers_; }
+  [[nodiscard]] const pb::NodeDescription& get_description(std::size_t server) const {
+    return descriptions_[server];
+  }
   [[nodiscard]] const std::vector<FluidVolume>& get_volumes() const { return volumes_; }
   [[nodiscard]] const FluidVolume& get_volume(PairId id) const { return volumes_[id - 1]; }
   [[nodiscard]] VolumeId get_owner_id(PairId id) const {

@@ -280,6 +280,10 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
           {"active_count", status.active_count()},
           {"degraded_count", status.degraded_count()},
           {"shared_rack_count", status.shared_rack_count()},
+          {"domain_count", status.domain_count()},
+          {"unlabeled_server_count", status.unlabeled_server_count()},
+          {"shared_domain_count", status.shared_domain_count()},
+          {"shared_domain_standby_count", status.shared_domain_standby_count()},
           {"standby_count", status.standby_count()},
           {"missing_standby_count", status.missing_standby_count()},
           {"spread_violation_count", status.spread_violation_count()},
@@ -320,9 +324,11 @@ JsonView render_stop_forecast(const std::string& zone, const pb::StopForecast& f
                               const pb::ZoneStatus& status) {
   const auto render_id = [&](std::uint64_t id) { return format_volume_id(zone, VolumeId(id)); };
   const auto& names = forecast.server_names();
+  const auto& absent_names = forecast.absent_server_names();
   const bool is_bounded = forecast.unavailable_count() == 0 && forecast.no_target_count() == 0;
   return {{"zone", zone},
           {"servers", std::vector<std::string>(names.begin(), names.end())},
+          {"absent_servers", std::vector<std::string>(absent_names.begin(), absent_names.end())},
           {"may_stop", is_bounded && forecast.long_stall_count() == 0 &&
                            status.last_snapshot_volume_ids().empty()},
           {"expected_stall_seconds",
@@ -372,6 +378,7 @@ JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& statu
     const auto& [name, server] = entry;
     return {{"name", name},
             {"rack", server.first_node->rack()},
+            {"domain", render_optional_text(server.first_node->domain())},
             {"address", server.first_node->member().address()},
             {"is_up", server.is_up},
             {"is_resigning", server.is_resigning},

@@ -1,4 +1,4 @@
-// Calls that prepare the stop of one server, or of all servers of a rack.
+// Calls that prepare the stop of one server, or of all servers of a rack or a domain.
 
 #include <absl/strings/ascii.h>
 
@@ -9,14 +9,16 @@
 namespace bulkhead {
 namespace {
 
-// Copies the path's server or rack to `message`.
+// Copies the path's server, rack or domain to `message`.
 template <typename Message>
 Status select_servers(const RoutedCall& call, Message& message) {
   constexpr std::size_t kMaxLength = 255;
-  const bool is_rack = call.path_parameters.contains("rack");
-  const std::string& name = call.path_parameters.at(is_rack ? "rack" : "server");
-  is_rack ? message.set_rack(name) : message.set_server_name(name);
-  return check_printable(is_rack ? "the rack name" : "the server name", name, kMaxLength);
+  const auto [kind, name] =
+      call.path_parameters.contains("domain") ? std::pair("domain", message.mutable_domain())
+      : call.path_parameters.contains("rack") ? std::pair("rack", message.mutable_rack())
+                                              : std::pair("server", message.mutable_server_name());
+  *name = call.path_parameters.at(kind);
+  return check_printable(fmt::format("the {} name", kind), *name, kMaxLength);
 }
 
 Status set_server_mode(const CallPointer& call) {
@@ -43,6 +45,8 @@ void respond_with_stop_forecast(const CallPointer& call, ZoneClient* zone,
                                 const pb::StopForecast& forecast) {
   pb::ControllerRequest request = call->make_controller_request();
   *request.mutable_list_nodes()->mutable_stopping_server_names() = forecast.server_names();
+  request.mutable_list_nodes()->mutable_stopping_server_names()->MergeFrom(
+      forecast.absent_server_names());
   zone->call_controller(
       std::move(request), call->make_short_ticket(),
       forward_errors(
@@ -67,7 +71,8 @@ Status show_stop_forecast(const CallPointer& call) {
 
 void add_maintenance_routes(Router& router) {
   for (const std::string path :
-       {"/v1/zones/{zone}/servers/{server}", "/v1/zones/{zone}/racks/{rack}"}) {
+       {"/v1/zones/{zone}/servers/{server}", "/v1/zones/{zone}/racks/{rack}",
+        "/v1/zones/{zone}/domains/{domain}"}) {
     router.add_route(
         {"PUT", path + "/mode", Access::kOperator, set_server_mode, {"settings_revision"}});
     router.add_route({"GET", path + "/stop-forecast", Access::kOperator, show_stop_forecast});

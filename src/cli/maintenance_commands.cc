@@ -1,5 +1,6 @@
-// Commands that prepare the stop of one server, or of all servers of a rack.
+// Commands that prepare the stop of one server, or of all servers of a rack or a domain.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <thread>
@@ -15,21 +16,23 @@ namespace {
 using nlohmann::json;
 using enum Parameter::Kind;
 
-// The servers that the argument SERVER or RACK names.
+// The servers that the argument SERVER, RACK or DOMAIN names.
 class ServerSelection {
  public:
   explicit ServerSelection(const CliSession& session)
       : session_(session),
-        is_rack_(session.arguments.has("RACK")),
-        name_(session.arguments.get_text(is_rack_ ? "RACK" : "SERVER")) {}
+        kind_(session.arguments.has("DOMAIN") ? "domain"
+              : session.arguments.has("RACK") ? "rack"
+                                              : "server"),
+        name_(session.arguments.get_text(absl::AsciiStrToUpper(kind_))) {}
 
-  [[nodiscard]] std::string get_label() const { return is_rack_ ? "rack " + name_ : name_; }
+  [[nodiscard]] std::string get_label() const { return is_group() ? kind_ + " " + name_ : name_; }
   [[nodiscard]] std::string get_target(std::string_view suffix) const {
     return session_.get_zone_target(
-        fmt::format("/{}s/{}{}", get_kind(), encode_url_component(name_), suffix));
+        fmt::format("/{}s/{}{}", kind_, encode_url_component(name_), suffix));
   }
   [[nodiscard]] std::string format_command(std::string_view verb) const {
-    return fmt::format("`bulkhead {} {} {} --zone {}`", get_kind(), verb, quote_for_shell(name_),
+    return fmt::format("`bulkhead {} {} {} --zone {}`", kind_, verb, quote_for_shell(name_),
                        session_.get_zone());
   }
 
@@ -39,8 +42,9 @@ class ServerSelection {
                               session_.api.call({"GET", session_.get_zone_target("/servers")}));
     json servers = json::array();
     for (json& server : list.at("servers")) {
-      if (is_rack_ ? absl::EqualsIgnoreCase(format_field(server, "rack"), name_)
-                   : server.at("name") == name_) {
+      if (is_group() ? server.value(kind_, json()).is_string() &&
+                           absl::EqualsIgnoreCase(server.at(kind_).get<std::string>(), name_)
+                     : server.at("name") == name_) {
         servers.push_back(std::move(server));
       }
     }
@@ -48,18 +52,18 @@ class ServerSelection {
     return make_error(
         StatusCode::kNotFound,
         "zone {0} has no {1} {2:?}\n`bulkhead server list --zone {0}` shows the names.",
-        session_.get_zone(), get_kind(), name_);
+        session_.get_zone(), kind_, name_);
   }
 
   [[nodiscard]] json make_result(const json& servers) const {
-    return is_rack_ ? json{{"rack", name_}, {"servers", servers}} : servers.front();
+    return is_group() ? json{{kind_, name_}, {"servers", servers}} : servers.front();
   }
 
  private:
-  [[nodiscard]] const char* get_kind() const { return is_rack_ ? "rack" : "server"; }
+  [[nodiscard]] bool is_group() const { return kind_ != "server"; }
 
   const CliSession& session_;
-  bool is_rack_;
+  std::string kind_;
   std::string name_;
 };
 
@@ -179,11 +183,13 @@ Status resume_servers(const CliSession& session) {
 
 std::string format_stop_forecast(const json& forecast) {
   const auto join_field = [&](const char* key) {
-    return fmt::format("{}", fmt::join(forecast.at(key).get<std::vector<std::string>>(), " "));
+    const auto names = forecast.value(key, std::vector<std::string>());
+    return names.empty() ? "none" : fmt::format("{}", fmt::join(names, " "));
   };
   return format_table(
       {{"May be stopped", format_field(forecast, "may_stop")},
        {"Servers", join_field("servers")},
+       {"Down or in maintenance", join_field("absent_servers")},
        {"Volumes or segments", format_field(forecast, "pair_count")},
        {"  recently written", format_field(forecast, "written_count")},
        {"Longest write stall", format_seconds_field(forecast, "expected_stall_seconds")},
@@ -200,11 +206,14 @@ Status check_stop(const CliSession& session) {
   BULKHEAD_RETURN_IF_ERROR(print_result(session.arguments, forecast, format_stop_forecast));
   if (forecast.at("may_stop")) return {};
   if (const json& ids = forecast.at("unavailable_volume_ids"); !ids.empty()) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "without {}, volume {} would have no live copy\nWait until `bulkhead volume "
-                      "list --unhealthy` shows no volume, and `bulkhead recovery status` none with "
-                      "both replicas in one rack. --json lists all that are affected.",
-                      selection.get_label(), ids.front().get<std::string>());
+    const bool has_absent_server = !forecast.value("absent_servers", json::array()).empty();
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "without {}, volume {} would have no live copy\n{}Wait until `bulkhead volume "
+        "list --unhealthy` shows no volume, and `bulkhead recovery status` none with "
+        "both replicas in one rack or domain. --json lists all that are affected.",
+        selection.get_label(), ids.front().get<std::string>(),
+        has_absent_server ? "Start and resume the servers that are down or in maintenance. " : "");
   }
   if (const json ids = forecast.value("last_snapshot_volume_ids", json::array()); !ids.empty()) {
     return make_error(StatusCode::kFailedPrecondition,
@@ -224,7 +233,7 @@ Status check_stop(const CliSession& session) {
                     selection.format_command("maintenance"));
 }
 
-// `group` is "server" or "rack".
+// `group` is "server", "rack" or "domain".
 CommandList list_mode_commands(const std::string& group, const std::string& parameter_name) {
   const Parameter name{parameter_name, kRequired, "", "A name from `server list`"};
   const Parameter zone = make_zone_parameter();
@@ -258,6 +267,9 @@ CommandList list_maintenance_commands() {
   commands.push_back(
       {"rack", "Prepare work on all servers of a rack", "rack check-stop a-rack-1 --zone a"});
   std::ranges::move(list_mode_commands("rack", "RACK"), std::back_inserter(commands));
+  commands.push_back({"domain", "Prepare work on all servers of a failure domain",
+                      "domain check-stop a-domain-1 --zone a"});
+  std::ranges::move(list_mode_commands("domain", "DOMAIN"), std::back_inserter(commands));
   return commands;
 }
 

@@ -56,7 +56,10 @@ std::string format_recovery_status(const json& status) {
     rows.push_back({"Both replicas in one rack", format_field(status, "shared_rack_count")});
   }
   for (const auto& [label, field] :
-       {std::pair("Would fit on no other server", "no_target_count"),
+       {std::pair("Both replicas in one domain", "shared_domain_count"),
+        std::pair("Standby in a replica's domain", "shared_domain_standby_count"),
+        std::pair("Servers without a domain", "unlabeled_server_count"),
+        std::pair("Would fit on no other server", "no_target_count"),
         std::pair("Would stall over 30 s", "long_stall_count"),
         std::pair("Lack their reserved standby", "missing_standby_count"),
         std::pair("Share a server within a spread group", "spread_violation_count")}) {

@@ -48,6 +48,7 @@ toml::table make_role_table(const RegionSpec& region, const ProcessSpec& process
   if (process.role == Role::kServer) {
     table = make_control_plane_table(region, process.zone);
     table.insert("rack", process.rack);
+    if (!process.domain.empty()) table.insert("domain", process.domain);
     table.insert("recovery_address", process.get_secondary_address());
     table.insert("data_path", process.data_path);
   } else if (process.role == Role::kApi) {

@@ -11,6 +11,7 @@
 #include "common/config_reader.h"
 #include "common/names.h"
 #include "daemon/disk_config.h"
+#include "deployment/domain_labels.h"
 #include "io/config_values.h"
 
 namespace bulkhead {
@@ -176,6 +177,7 @@ class InventoryReader {
       reader_.reject_value(key + ".racks",
                            "it needs servers in at least 2 racks, one for each replica");
     }
+    if (reader_.has_key(key + ".domains")) label_domains(reader_, zone, region_);
   }
 
   // Each service has a standby, on different pairs of hosts.

@@ -26,6 +26,7 @@ struct ProcessSpec {
   // A server's first disk, etcd's data directory, or an agent's state directory.
   std::string data_path;
   std::string rack;
+  std::string domain;  // Of a server or a control process. Empty in a zone without domains.
   std::string socket_directory;
   // Further keys of the configuration file: dotted path to TOML value, or to unquoted text.
   std::map<std::string, std::string> settings;

@@ -77,6 +77,7 @@ Status check_options_are_compatible(const ClusterOptions& current, const Cluster
            {"--recovery-budget", have_same_budget()},
            {"--disks", current.disk_count == next.disk_count},
            {"--shards", current.shard_count == next.shard_count},
+           {"--domains", current.domain_count == next.domain_count},
            {"--apis", current.api_count == next.api_count},
            {"--agents", current.agent_count <= next.agent_count},
            {"--netns", current.has_namespaces == next.has_namespaces},

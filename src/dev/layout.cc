@@ -11,14 +11,14 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::kServer, "server"},
                                     {Role::kApi, "api"},
                                     {Role::kAgent, "agent"},
                                     {Role::kEtcd, "etcd"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSpec, name, role, zone, config_directory, host, port,
-                                   secondary_port, metrics_port, data_path, rack, socket_directory,
-                                   settings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessSpec, name, role, zone, config_directory,
+                                                host, port, secondary_port, metrics_port, data_path,
+                                                rack, domain, socket_directory, settings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RegionSpec, processes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, server_counts, server_capacity,
                                                 server_bandwidth, recovery_budget, disk_count,
-                                                shard_count, api_count, agent_count, has_namespaces,
-                                                has_metrics, settings)
+                                                shard_count, domain_count, api_count, agent_count,
+                                                has_namespaces, has_metrics, settings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, id, options, region)
 
 namespace {
@@ -85,6 +85,10 @@ class LayoutBuilder {
                           .host = get_host(role, zone_number, number),
                           .data_path = "../../data/" + name};
       assign_ports(process);
+      if (!zone.empty() && options_.domain_count > 0) {
+        process.domain =
+            fmt::format("{}-domain-{}", zone, 1 + (number - 1) % options_.domain_count);
+      }
       if (role == Role::kServer) describe_server(process, number, count);
       if (role == Role::kPlacement) {
         process.settings["recovery_budget"] = nlohmann::json(options_.recovery_budget).dump();
@@ -133,7 +137,10 @@ class LayoutBuilder {
   }
 
   void describe_server(ProcessSpec& process, int number, int server_count) const {
-    const int rack_count = std::max(kMinRackCount, server_count / kServersPerRack);
+    // A multiple of the domain count, so that each rack is within one domain.
+    const std::uint64_t rack_count =
+        round_up(std::max(kMinRackCount, server_count / kServersPerRack),
+                 std::max(options_.domain_count, 1));
     process.rack = fmt::format("{}-rack-{}", process.zone, 1 + (number - 1) % rack_count);
     process.settings = {{"capacity", fmt::format("{}B", options_.server_capacity)},
                         {"bandwidth", fmt::format("{}B/s", options_.server_bandwidth)},

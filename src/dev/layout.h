@@ -19,13 +19,15 @@ struct ClusterOptions {
   static constexpr int kMaxZoneCount = 26;
   static constexpr int kMaxServerCount = 6000;  // Per zone.
   static constexpr int kMaxRegionalCount = 16;
+  static constexpr int kMaxDomainCount = 16;
 
   std::vector<int> server_counts = {4, 4, 4};  // Of zones a, b, c, ...
   std::uint64_t server_capacity = 16 * kGiB;
   std::uint64_t server_bandwidth = 1'250'000'000;
   std::string recovery_budget = "20%";
-  int disk_count = 1;   // Of each server.
-  int shard_count = 1;  // Of each disk.
+  int disk_count = 1;    // Of each server.
+  int shard_count = 1;   // Of each disk.
+  int domain_count = 0;  // Of each zone.
   int api_count = 1;
   int agent_count = 1;
   // Makes every link one that a firewall rule can cut. It is off because it needs root; turn it on

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "placement/domain_spreader.h"
 #include "placement/rates.h"
 #include "placement/saturating.h"
 
@@ -44,6 +45,12 @@ pb::CopyGrant::Purpose get_purpose(const Task& task) {
 // A spread group yields to a writer and to an operator, and a standby is no member yet.
 bool may_share_server(const Task& task) {
   return task.priority <= Priority::kWriter || task.is_standby();
+}
+
+// A delta into the source's domain is worth a later move only if the copy is urgent or temporary.
+bool prefers_spread_to_delta(const Task& task) {
+  return !task.is_degraded() && task.priority > Priority::kWriter &&
+         task.move->reason != MoveReason::kReboot;
 }
 
 // Only select_holder() may choose such a node. A move waits until the blocks are released.
@@ -359,6 +366,10 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
     // Only a writer that is spared a long copy is worth a shared server.
     if (affinity.shares_server(node) && task.stored_bytes < policy_.standby_minimum_bytes) continue;
     if (candidate == nullptr && affinity.exceeds_server_limit(node)) continue;
+    if (prefers_spread_to_delta(task) && node.get_distance(source) != Distance::kSeparate &&
+        zone_.get_domains().count_unavoidable_sharing({&source}, task.size_bytes) == 0) {
+      continue;
+    }
     if (best == nullptr || task.estimate_missing_bytes(node) < task.estimate_missing_bytes(*best)) {
       best = &node;
     }
@@ -379,7 +390,16 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
     return false;
   }
   const Node& replaced = zone_.get_node(route.replaced);
+  const Node& source = zone_.get_node(route.source);
+  if (task.priority == Priority::kBackground && !task.is_standby() &&
+      node.get_distance(source) < replaced.get_distance(source)) {
+    return false;
+  }
   switch (task.move->reason) {
+    case MoveReason::kSharedDomain: {
+      const ReportedReplica* replica = replaced.find_replica(task.pair_id);
+      return replica != nullptr && is_spread_target(zone_, *replica, node);
+    }
     case MoveReason::kStandby:
       return node.rack != replaced.rack;  // It serves whichever member survives.
     case MoveReason::kGatherSpare: {
@@ -425,6 +445,7 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
   const Node& source = zone_.get_node(route.source);
   bool has_excluded_node = false;
   bool has_shared_node = false;
+  bool is_other_domain_busy = false;
   const auto get_load = [&](const Node& node) -> std::optional<double> {
     ++pass_cost_;
     if (!is_target_allowed(task, route, affinity, node) || keeps_needed_copy(task, node))
@@ -438,13 +459,16 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
       return std::nullopt;
     }
     const Load& load = get_inbound_load(node.index);
-    if (is_saturated(node.index, load, task.priority)) return HUGE_VAL;
+    if (is_saturated(node.index, load, task.priority)) {
+      is_other_domain_busy |= node.is_healthy() && node.get_distance(source) == Distance::kSeparate;
+      return HUGE_VAL;
+    }
     return static_cast<double>(
                std::max(load.rate, ledger_.get_inbound_rate(limits_->get_link(node.index)))) /
            static_cast<double>(limits_->node_caps[node.index]);
   };
   const std::optional<NodeIndex> target =
-      selector_.select_node(task.size_bytes, &source, affinity, get_load);
+      selector_.select_node(task.size_bytes, {&source}, affinity, get_load);
   if (!target) {
     if (has_excluded_node) return task.retry_reason;
     if (has_shared_node) return WaitReason::kSpreadGroup;
@@ -453,6 +477,12 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
   }
   if (is_saturated(*target, get_inbound_load(*target), task.priority))
     return WaitReason::kTargetBusy;
+  // Only a copy that no writer waits for would rather wait than be moved a second time.
+  if (is_other_domain_busy && task.priority > Priority::kWriter &&
+      !task.get_writer_waiting_since() &&
+      zone_.get_node(*target).get_distance(source) != Distance::kSeparate) {
+    return WaitReason::kTargetBusy;
+  }
   if (get_outbound_load(route.source).has_probe && zone_.get_node(*target).is_impaired) {
     return WaitReason::kUnreachable;
   }

@@ -103,7 +103,7 @@ std::size_t Evacuator::separate_spread_groups(const Node& node, Time now) {
         moves_.cancel_move(replica.pair_id, now);
       }
     } else if (is_violation &&
-               selector_.select_node(replica.size_bytes, &zone_.get_node(replica.peer), affinity,
+               selector_.select_node(replica.size_bytes, {&zone_.get_node(replica.peer)}, affinity,
                                      get_load)) {
       moves_.move_replica(node, replica, {Priority::kExposed, MoveReason::kSpreadGroup}, now);
     }
@@ -212,13 +212,9 @@ void Evacuator::gather_spare(Time now) {
   std::map<NodeIndex, std::uint64_t> leaving_bytes;
   for (const PairId pair_id : moves_.list_moves(MoveReason::kGatherSpare)) {
     const Task& task = moves_.get_task(pair_id);
-    if (task.blocked_until) {
-      moves_.cancel_move(pair_id, now);
-    } else {
-      leaving_bytes[get_first_pool_node(task.move->replaced)] += task.size_bytes;
-    }
+    leaving_bytes[get_first_pool_node(task.move->replaced)] += task.size_bytes;
   }
-  const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes();
+  const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes(3, Distance::kSeparate);
   // Half of the free space stays spread out, for all the other volumes of a failed server.
   const std::uint64_t size_limit = zone_.get_free_bytes() / 2 / std::max(spare_nodes.size(), 1UL);
   std::uint64_t size_bytes = 0;
@@ -242,12 +238,6 @@ void Evacuator::gather_spare(Time now) {
     const std::uint64_t missing_bytes = subtract_saturating(
         size_bytes, node.space.get_free_bytes() + leaving_bytes[get_first_pool_node(index)]);
     free_space(node, missing_bytes, Priority::kBackground, MoveReason::kGatherSpare, now);
-  }
-}
-
-void Evacuator::cancel_gathering(Time now) {
-  for (const PairId pair_id : moves_.list_moves(MoveReason::kGatherSpare)) {
-    moves_.cancel_move(pair_id, now);
   }
 }
 
@@ -338,8 +328,10 @@ std::vector<const ReportedReplica*> Evacuator::select_replicas(const Node& node,
   }
   const auto find_target = [&](const ReportedReplica& replica) {
     return std::ranges::find_if(targets, [&](const auto& entry) {
-      return entry.first >= replica.get_occupied_bytes() &&
-             !entry.second->shares_rack(zone_.get_node(replica.peer));
+      const Node& peer = zone_.get_node(replica.peer);
+      return entry.first >= replica.get_occupied_bytes() && !entry.second->shares_rack(peer) &&
+             (reason == MoveReason::kMakeRoom ||
+              entry.second->get_distance(peer) >= node.get_distance(peer));
     });
   };
   // Replicas that fit on a typical node are preferred, because they leave the emptiest ones free.

@@ -28,7 +28,6 @@ class Evacuator {
   // Keeps enough free space together on a few nodes that the largest volumes have a target before
   // they need one. Scans every inventory.
   void gather_spare(Time now);
-  void cancel_gathering(Time now);
 
  private:
   struct Clearing {

@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kMaxDeferredRequestCount = 4096;
 constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
 
-// A rack's mode becomes one call for each of its servers.
+// The mode of a rack or a domain becomes one call for each of its servers.
 Result<std::vector<pb::PlacementRequest>> expand_operator_call(
     const Scheduler& scheduler, const pb::PlacementRequest& request) {
   const pb::SetServerMode& change = request.set_server_mode();
@@ -23,13 +23,14 @@ Result<std::vector<pb::PlacementRequest>> expand_operator_call(
       scheduler.get_settings().server_modes.contains(change.server_name())) {
     return std::vector{request};
   }
-  BULKHEAD_ASSIGN_OR_RETURN(servers,
-                            scheduler.get_zone().find_servers(change.server_name(), change.rack()));
+  BULKHEAD_ASSIGN_OR_RETURN(servers, scheduler.get_zone().find_servers(
+                                         change.server_name(), change.rack(), change.domain()));
   std::vector<pb::PlacementRequest> calls;
   for (const auto& [name, server] : servers) {
     pb::SetServerMode& call = *calls.emplace_back(request).mutable_set_server_mode();
     call.set_server_name(name);
     call.clear_rack();
+    call.clear_domain();
     // The calls are stored together, and the first one changes the revision.
     if (calls.size() > 1) calls.back().clear_settings_revision();
   }

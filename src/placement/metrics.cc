@@ -44,6 +44,16 @@ void collect_server_metrics(const pb::RecoveryStatus& status, MetricSet& metrics
       status.capacity_bytes() - std::min(status.capacity_bytes(), status.provisioned_bytes()));
   metrics.add_gauge("zone_shared_rack_volumes", "Volumes with both replicas in one rack.",
                     status.shared_rack_count());
+  metrics.add_gauge("zone_domains", "The failure domains of the zone's servers.",
+                    status.domain_count());
+  metrics.add_gauge("zone_unlabeled_servers", "Servers without a domain, in a zone with domains.",
+                    status.unlabeled_server_count());
+  metrics.add_gauge("zone_shared_domain_volumes",
+                    "Volumes with both replicas in one of several domains.",
+                    status.shared_domain_count());
+  metrics.add_gauge("zone_shared_domain_standbys",
+                    "Standbys in the domain of a replica, in a zone with a third domain.",
+                    status.shared_domain_standby_count());
   metrics.add_gauge("zone_volumes_without_target",
                     "Volumes that would fit on no other server if one of theirs failed.",
                     status.no_target_count());

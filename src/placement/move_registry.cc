@@ -57,6 +57,17 @@ void MoveRegistry::cancel_move(PairId pair_id, Time now) {
   moved_at_[pair_id] = now;
 }
 
+void MoveRegistry::cancel_background_moves(bool keeps_ready_moves, Time now) {
+  std::vector<PairId> pair_ids;
+  for (const auto& [pair_id, move] : moves_) {
+    if (move.priority == Priority::kBackground && is_under_way(pair_id) &&
+        (!keeps_ready_moves || get_task(pair_id).blocked_until)) {
+      pair_ids.push_back(pair_id);
+    }
+  }
+  for (const PairId pair_id : pair_ids) cancel_move(pair_id, now);
+}
+
 void MoveRegistry::refresh_moves(Time now) {
   const auto is_expired = [&](const auto& entry) {
     return now - entry.second >= kInventoryTimeout;

@@ -26,6 +26,8 @@ class MoveRegistry {
   bool swap_roles(const Node& node, const ReportedReplica& replica, Time now);
   // Deletes the move's candidate too, but no standby. A move that is cutting over continues.
   void cancel_move(PairId pair_id, Time now);
+  // Nobody waits for these moves, and a later sweep starts them again if they are still useful.
+  void cancel_background_moves(bool keeps_ready_moves, Time now);
   // Forgets the moves that have ended, and follows the sizes of the others.
   void refresh_moves(Time now);
 

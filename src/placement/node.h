@@ -63,12 +63,21 @@ const Item* find_by_pair_id(const std::vector<Item>& items, PairId pair_id) {
   return found != items.end() && found->pair_id == pair_id ? &*found : nullptr;
 }
 
+// Numbers the zone's failure domains. A server without a label shares a domain with no other rack.
+using DomainId = std::uint32_t;
+inline constexpr DomainId kNoDomain = 0;
+
+// The smallest unit whose failure takes two nodes down together. A pair's copies are never placed
+// in the same rack, and in the same domain only for want of a better node.
+enum class Distance : std::uint8_t { kSameRack, kSameDomain, kSeparate };
+
 // What placement knows of a node. Of one that is only named as a peer, it knows just the id.
 struct Node {
   NodeId id;
   NodeIndex index = 0;
   pb::NodeDescription description;
   std::uint32_t rack = 0;
+  DomainId domain = kNoDomain;
   std::uint32_t server = 0;
   std::uint64_t server_bandwidth = 0;  // Of all registered nodes of its server.
   ServerMode mode = pb::SetServerMode::IN_SERVICE;
@@ -123,8 +132,14 @@ struct Node {
   [[nodiscard]] bool has_peer(NodeIndex other) const {
     return std::ranges::binary_search(peers, other);
   }
+  [[nodiscard]] Distance get_distance(const Node& other) const {
+    if (!description.has_member() || !other.description.has_member()) return Distance::kSeparate;
+    if (rack == other.rack) return Distance::kSameRack;
+    return domain != kNoDomain && domain == other.domain ? Distance::kSameDomain
+                                                         : Distance::kSeparate;
+  }
   [[nodiscard]] bool shares_rack(const Node& other) const {
-    return description.has_member() && other.description.has_member() && rack == other.rack;
+    return get_distance(other) == Distance::kSameRack;
   }
   [[nodiscard]] bool can_reach(const Node& other) const {
     return !std::ranges::binary_search(unreachable_nodes, other.index) &&

@@ -14,23 +14,25 @@ constexpr double kNewPeerBonus = 0.02;
 
 }  // namespace
 
-std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes, const Node* partner,
+std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes,
+                                                   const CopyHolders& holders,
                                                    const Affinity& affinity,
                                                    LoadFunction get_load) {
   const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
   if (free_index.empty() || free_index.begin()->first < size_bytes) return std::nullopt;
+  const Node* partner = holders.partner;
   std::optional<NodeIndex> best;
   Score best_score;
   const auto consider_node = [&](NodeIndex index) {
     const Node& node = zone_.get_node(index);
     if (!node.is_in_service() || node.cleared_for_volume_id != 0 ||
-        node.space.get_free_bytes() < size_bytes ||
-        (partner != nullptr && node.rack == partner->rack)) {
+        node.space.get_free_bytes() < size_bytes || holders.has_rack_of(node)) {
       return;
     }
     const std::optional<double> load = get_load(node);
     if (!load) return;
-    const Score score = score_node(node, *load, size_bytes, partner, affinity);
+    Score score = score_node(node, *load, size_bytes, partner, affinity);
+    score.shared_domain_count = holders.count_in_domain(node.domain);
     if (best && score >= best_score) return;
     best = index;
     best_score = score;
@@ -65,6 +67,18 @@ std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes, con
     // Without any usable node yet the scan goes on: one large, empty rack must not hide the rest.
     if (has_good_node() || free_bytes < size_bytes || (best && ++scanned_count > wide_count)) break;
     consider_node(index);
+  }
+  // The samples can miss a domain that is small, or has room on few nodes.
+  const std::span<const FreeIndex> domains = zone_.get_domains().get_free_indexes();
+  for (DomainId domain = 0; domain < domains.size(); ++domain) {
+    scanned_count = 0;
+    for (const auto& [free_bytes, index] : domains[domain]) {
+      if (holders.count_in_domain(domain) >= best_score.shared_domain_count ||
+          free_bytes < size_bytes || ++scanned_count > wide_count) {
+        break;
+      }
+      consider_node(index);
+    }
   }
   return best;
 }

@@ -19,9 +19,9 @@ class NodeSelector {
   NodeSelector(const ZoneMap& zone, const Policy& policy, std::uint64_t seed)
       : zone_(zone), policy_(policy), random_(seed) {}
 
-  // Returns a node in service with `size_bytes` free, in another rack than `partner`, which holds
-  // the other replica and may be null. `affinity` only ranks the nodes.
-  std::optional<NodeIndex> select_node(std::uint64_t size_bytes, const Node* partner,
+  // Returns a node in service with `size_bytes` free, outside the racks of `holders`. Their domains
+  // and `affinity` only rank the nodes.
+  std::optional<NodeIndex> select_node(std::uint64_t size_bytes, const CopyHolders& holders,
                                        const Affinity& affinity, LoadFunction get_load);
   // Whether a node in service is outside the rack of `partner`, however full.
   [[nodiscard]] bool has_other_rack(const Node& partner, NodeIndex ignored_node) const;
@@ -34,6 +34,7 @@ class NodeSelector {
     bool exceeds_server_limit = false;
     bool is_saturated = false;
     bool shares_server = false;
+    int shared_domain_count = 0;
     double usage = 0;                                // Of space and bandwidth.
     auto operator<=>(const Score&) const = default;  // NOLINT(modernize-use-nullptr)
   };

@@ -86,10 +86,4 @@ void Rebalancer::balance_primaries(Node& node, Time now) {
   }
 }
 
-void Rebalancer::cancel_moves(Time now) {
-  for (const PairId pair_id : moves_.list_moves(MoveReason::kRebalance)) {
-    moves_.cancel_move(pair_id, now);
-  }
-}
-
 }  // namespace bulkhead::placement

@@ -13,7 +13,6 @@ class Rebalancer {
   // Call no more often than inventories arrive.
   void balance_space(Time now);
   void balance_primaries(Node& node, Time now);
-  void cancel_moves(Time now);
 
  private:
   ZoneMap& zone_;

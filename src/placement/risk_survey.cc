@@ -33,6 +33,17 @@ void RiskSurvey::complete(Time now) {
   partial_long_stalls_.clear();
 }
 
+void RiskSurvey::survey_domains(const Node& primary, const ReportedReplica& replica) {
+  const Node& mirror = scheduler_.get_zone().get_node(replica.peer);
+  if (primary.domain == kNoDomain && mirror.domain == kNoDomain) return;
+  if (primary.get_distance(mirror) == Distance::kSameDomain)
+    ++partial_findings_.shared_domain_count;
+  const Node* standby = find_standby_node(scheduler_, replica.pair_id);
+  if (standby != nullptr && CopyHolders{&primary, &mirror}.count_in_domain(standby->domain) > 0) {
+    ++partial_findings_.shared_domain_standby_count;
+  }
+}
+
 std::size_t RiskSurvey::survey_server(std::uint32_t server, Time now) {
   const ZoneMap& zone = scheduler_.get_zone();
   bool is_reporting = false;
@@ -45,6 +56,7 @@ std::size_t RiskSurvey::survey_server(std::uint32_t server, Time now) {
       if (violates_spread_group(zone, node, replica)) {
         partial_findings_.spread_violation_ids.insert(id);
       }
+      if (replica.is_primary) survey_domains(node, replica);
       if (replica.rules.has_reserved_standby() &&
           find_standby_node(scheduler_, replica.pair_id) == nullptr) {
         partial_findings_.missing_standby_ids.insert(id);

@@ -15,6 +15,9 @@ class RiskSurvey {
     std::vector<std::pair<VolumeId, double>> long_stalls;  // In seconds, the longest first.
     std::set<VolumeId> spread_violation_ids;
     std::set<VolumeId> missing_standby_ids;
+    // Pairs with both members in one domain, and with a standby in a member's domain.
+    std::size_t shared_domain_count = 0;
+    std::size_t shared_domain_standby_count = 0;
   };
 
   explicit RiskSurvey(const Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -30,6 +33,7 @@ class RiskSurvey {
  private:
   // Returns the number of replicas that it examined.
   std::size_t survey_server(std::uint32_t server, Time now);
+  void survey_domains(const Node& primary, const ReportedReplica& replica);
 
   const Scheduler& scheduler_;
   std::uint32_t surveyed_count_ = 0;

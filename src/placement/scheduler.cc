@@ -284,10 +284,7 @@ void Scheduler::plan_moves(Time now) {
     }
   }
   if (queue_.get_demand().degraded_count > 0) last_degraded_at_ = now;
-  if (!settings_.is_rebalancing_enabled) {
-    rebalancer_.cancel_moves(now);
-    evacuator_.cancel_gathering(now);
-  }
+  moves_.cancel_background_moves(/*keeps_ready_moves=*/settings_.is_rebalancing_enabled, now);
 }
 
 // What depends on every inventory is decided a few nodes at a time.
@@ -298,7 +295,9 @@ void Scheduler::sweep_nodes(Time now) {
     Node& node = zone_.get_node(swept_count_++);
     item_count += 1 + node.replicas.size() + standbys_.review_node(node, now);
     if (node.is_reporting) item_count += evacuator_.separate_spread_groups(node, now);
-    if (may_rebalance(now)) rebalancer_.balance_primaries(node, now);
+    if (!may_rebalance(now)) continue;
+    item_count += spreader_.spread_pairs(node, now);
+    rebalancer_.balance_primaries(node, now);
   }
   next_sweep_step_at_ = now + get_work_interval(item_count);
   if (swept_count_ == zone_.get_nodes().size()) finish_sweep(now);

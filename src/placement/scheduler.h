@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "placement/copy_planner.h"
+#include "placement/domain_spreader.h"
 #include "placement/evacuator.h"
 #include "placement/rebalancer.h"
 #include "placement/reboot_planner.h"
@@ -98,6 +99,7 @@ class Scheduler {
   SnapshotPlanner snapshots_;
   MoveRegistry moves_{zone_, queue_, tracker_, outbox_};
   Evacuator evacuator_{zone_, queue_, moves_, selector_, policy_};
+  DomainSpreader spreader_{zone_, queue_, moves_, selector_, policy_};
   RebootPlanner reboots_{zone_, moves_, settings_};
   Rebalancer rebalancer_{zone_, moves_, policy_};
   StandbyPlanner standbys_{zone_, queue_, tracker_, moves_, selector_, outbox_, policy_, settings_};

@@ -185,6 +185,12 @@ ServerSet list_member_servers(const ZoneMap& zone, PairId id) {
   return servers;
 }
 
+bool is_server_absent(const ZoneMap& zone, const Node& node) {
+  return node.mode == pb::SetServerMode::MAINTENANCE ||
+         std::ranges::none_of(zone.get_server_nodes(node.server),
+                              [&](NodeIndex index) { return zone.get_node(index).is_reporting; });
+}
+
 // Without their stalls, and each with the target that it would have alone.
 std::vector<PairForecast> list_affected_pairs(const Scheduler& scheduler, const ServerSet& servers,
                                               Time now) {
@@ -199,7 +205,7 @@ std::vector<PairForecast> list_affected_pairs(const Scheduler& scheduler, const 
         const Node& peer = zone.get_node(replica.peer);
         if (has_left(node, peer, replica)) continue;
         PairForecast forecast{
-            &replica, zone.is_recently_written(replica, now),
+            &node, &replica, zone.is_recently_written(replica, now),
             is_survivor(scheduler, peer, replica.pair_id) && !servers.contains(peer.server)};
         if (forecast.has_survivor) {
           set_target(forecast, finder.find_target(replica));
@@ -246,19 +252,29 @@ Result<pb::StopForecast> forecast_stop(const Scheduler& scheduler, const pb::For
   }
   pb::StopForecast result;
   ServerSet servers;
-  BULKHEAD_ASSIGN_OR_RETURN(named_servers,
-                            zone.find_servers(request.server_name(), request.rack()));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      named_servers, zone.find_servers(request.server_name(), request.rack(), request.domain()));
   for (const auto& [name, server] : named_servers) {
     result.add_server_names(name);
     servers.insert(server);
   }
-  std::vector<PairForecast> forecasts = list_affected_pairs(scheduler, servers, now);
-  assign_targets(scheduler, servers, forecasts);
+  // A server in maintenance may stop at any moment. The pairs of absent servers compete for the
+  // space and the budget, but only those of the named servers are reported.
+  ServerSet stopped_servers = servers;
+  for (const Node& node : zone.get_nodes()) {
+    if (node.is_registered && is_server_absent(zone, node) &&
+        stopped_servers.insert(node.server).second) {
+      result.add_absent_server_names(node.get_server_name());
+    }
+  }
+  std::vector<PairForecast> forecasts = list_affected_pairs(scheduler, stopped_servers, now);
+  assign_targets(scheduler, stopped_servers, forecasts);
   estimate_stalls(scheduler, forecasts);
   for (const PairForecast& forecast : forecasts) {
     const ReportedReplica& replica = *forecast.replica;
-    if (!servers.contains(zone.get_node(replica.peer).server) &&
-        is_peer_unconfirmed(scheduler, replica))
+    const std::uint32_t peer_server = zone.get_node(replica.peer).server;
+    if (!servers.contains(forecast.node->server) && !servers.contains(peer_server)) continue;
+    if (!stopped_servers.contains(peer_server) && is_peer_unconfirmed(scheduler, replica))
       return absl::UnavailableError(
           "a volume has just been created, moved or deleted; retry in 1 second");
     result.set_pair_count(result.pair_count() + 1);

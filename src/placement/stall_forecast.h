@@ -11,6 +11,7 @@ inline constexpr double kLongStallSeconds = 30;
 
 // What a failure would mean for one pair.
 struct PairForecast {
+  const Node* node = nullptr;  // The failed member.
   const ReportedReplica* replica = nullptr;
   bool is_written = false;
   bool has_survivor = true;

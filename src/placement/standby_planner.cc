@@ -50,10 +50,9 @@ Result<NodeIndex> StandbyPlanner::reserve_standby(PairId pair_id, std::uint64_t 
                                                   const Affinity& affinity,
                                                   absl::FunctionRef<bool(const Node&)> is_allowed,
                                                   Time now) {
-  const std::optional<NodeIndex> target =
-      selector_.select_node(size_bytes, &primary, affinity, [&](const Node& node) {
-        return node.rack != mirror.rack && is_allowed(node) ? std::optional(0.0) : std::nullopt;
-      });
+  const std::optional<NodeIndex> target = selector_.select_node(
+      size_bytes, {&primary, &mirror}, affinity,
+      [&](const Node& node) { return is_allowed(node) ? std::optional(0.0) : std::nullopt; });
   if (!target) {
     return make_error(StatusCode::kResourceExhausted,
                       "a reserved standby needs {} free on a server in a third rack; choose a "
@@ -307,7 +306,6 @@ const Node* StandbyPlanner::select_target(const Option& option) {
   examined_count_ += affinity.get_cost();
   const auto get_load = [&](const Node& node) -> std::optional<double> {
     ++examined_count_;
-    if (node.rack == option.peer.rack) return std::nullopt;
     const auto displaced_ids = list_displaced(option, node);
     if (!displaced_ids) return HUGE_VAL;
     return static_cast<double>(planned_bytes_[node.index]) /
@@ -315,7 +313,7 @@ const Node* StandbyPlanner::select_target(const Option& option) {
            (displaced_ids->empty() ? 0 : 1);
   };
   const std::optional<NodeIndex> index =
-      selector_.select_node(replica.size_bytes, &option.node, affinity, get_load);
+      selector_.select_node(replica.size_bytes, {&option.node, &option.peer}, affinity, get_load);
   if (!index) return nullptr;
   const Node& target = zone_.get_node(*index);
   const bool is_usable =

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "placement/rates.h"
 #include "placement/stall_forecast.h"
@@ -27,6 +28,10 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
   }
   if (task.cleared_target && !task.assignment) {
     return {"making_room", "Smaller volumes are moving off a server to make room."};
+  }
+  if (task.priority == Priority::kBackground && !task.is_standby() && is_blocking(reason)) {
+    return {"not_useful",
+            "No server can usefully take this optional move now, so it is cancelled."};
   }
   switch (reason) {
     case WaitReason::kBudget:
@@ -82,6 +87,8 @@ const char* get_purpose_name(const Task& task) {
       return "make_room";
     case MoveReason::kSharedRack:
       return "shared_rack";
+    case MoveReason::kSharedDomain:
+      return "shared_domain";
     case MoveReason::kSpreadGroup:
       return "spread_group";
     case MoveReason::kReboot:
@@ -118,6 +125,7 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
     summary_.Clear();
     summarize_queue(now);
     summarize_servers(now);
+    summarize_domains();
     summarize_settings();
     summary_expires_at_ =
         now + get_work_interval(queue.get_size() + scheduler_.get_zone().get_nodes().size());
@@ -254,12 +262,28 @@ void StatusReporter::summarize_servers(Time now) {
   summary_.set_is_failure_correlated(zone.is_failure_correlated());
 }
 
+void StatusReporter::summarize_domains() {
+  std::set<DomainId> domains;
+  std::set<std::uint32_t> unlabeled_servers;
+  for (const Node& node : scheduler_.get_zone().get_nodes()) {
+    if (!node.is_registered) continue;
+    node.domain == kNoDomain ? unlabeled_servers.insert(node.server) : domains.insert(node.domain);
+  }
+  summary_.set_domain_count(domains.size());
+  summary_.set_unlabeled_server_count(domains.empty() ? 0 : unlabeled_servers.size());
+}
+
 void StatusReporter::add_findings(pb::RecoveryStatus& status) const {
   const RiskSurvey::Findings& findings = survey_.get_findings();
   status.set_no_target_count(findings.no_target_ids.size());
   status.set_long_stall_count(findings.long_stalls.size());
   status.set_spread_violation_count(findings.spread_violation_ids.size());
   status.set_missing_standby_count(findings.missing_standby_ids.size());
+  // Sharing is no finding in a zone that has too few domains to avoid it.
+  const std::uint64_t domain_count = status.domain_count() + status.unlabeled_server_count();
+  if (domain_count >= 2) status.set_shared_domain_count(findings.shared_domain_count);
+  if (domain_count >= 3)
+    status.set_shared_domain_standby_count(findings.shared_domain_standby_count);
   for (const auto& [id, seconds] : findings.long_stalls) {
     if (std::cmp_equal(status.long_stall_seconds_size(), kMaxEntryCount)) break;
     status.add_long_stall_volume_ids(id);

@@ -31,8 +31,9 @@ enum class MoveReason : std::uint8_t {
   kRelayed,        // The members' link has been down for long.
   kSnapshotSpace,  // Off a node whose snapshots are running out of space.
   kResize,
-  kRequested,  // By `volume move`.
-  kReturn,     // To the server that it left for a reboot.
+  kRequested,     // By `volume move`.
+  kReturn,        // To the server that it left for a reboot.
+  kSharedDomain,  // Both members are in one failure domain.
   kGatherSpare,
   kRebalance,
   kStandby,

@@ -101,10 +101,10 @@ Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes, A
     has_shared_node = true;
     return std::nullopt;
   };
-  if (const auto first = selector_.select_node(size_bytes, nullptr, affinity, get_load)) {
+  if (const auto first = selector_.select_node(size_bytes, {}, affinity, get_load)) {
     const Node& partner = zone_.get_node(*first);
     affinity.add_replica(partner);
-    if (const auto second = selector_.select_node(size_bytes, &partner, affinity, get_load)) {
+    if (const auto second = selector_.select_node(size_bytes, {&partner}, affinity, get_load)) {
       affinity.add_replica(zone_.get_node(*second));
       return Pair{*first, *second};
     }
@@ -139,9 +139,11 @@ Result<VolumePlacer::Pair> VolumePlacer::select_allowed_pair(const pb::PlaceVolu
       nodes.push_back(node);
   }
   std::ranges::stable_sort(nodes, std::greater(), &Node::is_healthy);
-  const auto second =
-      std::ranges::find_if(nodes, [&](const Node* node) { return node->rack != nodes[0]->rack; });
-  if (second == nodes.end()) {
+  const auto second = std::ranges::max_element(nodes, {}, [&](const Node* node) {
+    return std::tuple(!node->shares_rack(*nodes[0]), node->is_healthy(),
+                      node->get_distance(*nodes[0]));
+  });
+  if (second == nodes.end() || (*second)->shares_rack(*nodes[0])) {
     return make_error(StatusCode::kResourceExhausted,
                       "no 2 servers in different racks have the snapshot, or room for it, and {} "
                       "free each{}; delete volumes or add servers",
@@ -175,12 +177,12 @@ Result<pb::Placed> VolumePlacer::place_origin(const pb::PlaceVolume& request, Ti
     }
     return holder_counts_by_server[node.server];
   };
-  const auto first = selector_.select_node(size_bytes, nullptr, affinity, get_load);
+  const auto first = selector_.select_node(size_bytes, {}, affinity, get_load);
   if (!first) return absl::ResourceExhaustedError("no further server has room for the snapshot");
   Node& node = zone_.get_node(*first);
   pb::Placed placed;
   placed.set_primary_node_id(node.id);
-  if (const auto second = selector_.select_node(size_bytes, &node, affinity, get_load)) {
+  if (const auto second = selector_.select_node(size_bytes, {&node}, affinity, get_load)) {
     placed.set_mirror_node_id(zone_.get_node(*second).id);
     zone_.reserve_space(zone_.get_node(*second), cut_id, origin_bytes, now);
   }

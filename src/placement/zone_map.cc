@@ -83,6 +83,9 @@ Node& ZoneMap::describe_node(const pb::NodeDescription& description) {
   if (node.description.has_member()) std::erase(server_nodes_[node.server], node.index);
   node.description = description;
   node.rack = racks_.intern_name(absl::AsciiStrToLower(description.rack()));
+  node.domain = description.domain().empty()
+                    ? kNoDomain
+                    : 1 + domains_.intern_name(absl::AsciiStrToLower(description.domain()));
   node.server = servers_.intern_name(node.get_server_name());
   server_nodes_.resize(servers_.get_size());
   server_nodes_[node.server].push_back(node.index);
@@ -342,6 +345,8 @@ void ZoneMap::index_node_space(const Node& node) {
     current = {true, node.space.get_free_bytes(), node.space.get_free_share(),
                node.space.get_capacity()};
   }
+  domain_index_.update_node(node,
+                            current.is_indexed ? std::optional(current.free_bytes) : std::nullopt);
   const IndexedSpace previous = std::exchange(indexed_spaces_[node.index], current);
   free_bytes_ += current.free_share - previous.free_share;
   capacity_bytes_ += current.capacity_bytes - previous.capacity_bytes;
@@ -352,27 +357,35 @@ void ZoneMap::index_node_space(const Node& node) {
   if (current.is_indexed) free_index_.emplace(current.free_bytes, node.index);
 }
 
-std::vector<NodeIndex> ZoneMap::list_spare_nodes(std::size_t rack_count) const {
+std::vector<NodeIndex> ZoneMap::list_spare_nodes(std::size_t rack_count, Distance distance) const {
   std::vector<NodeIndex> spare_nodes;
-  std::set<std::uint32_t> racks;
-  for (const auto& [free_bytes, index] : free_index_) {
-    if (racks.insert(nodes_[index].rack).second) spare_nodes.push_back(index);
-    if (spare_nodes.size() == rack_count) return spare_nodes;
+  for (const Distance minimum : {distance, Distance::kSameDomain}) {
+    for (const auto& entry : free_index_) {
+      const auto is_apart = [&](NodeIndex other) {
+        return nodes_[entry.second].get_distance(nodes_[other]) >= minimum;
+      };
+      if (std::ranges::all_of(spare_nodes, is_apart)) spare_nodes.push_back(entry.second);
+      if (spare_nodes.size() == rack_count) return spare_nodes;
+    }
   }
   return {};
 }
 
-Result<std::map<std::string, std::uint32_t>> ZoneMap::find_servers(const std::string& server_name,
-                                                                   const std::string& rack) const {
+Result<std::map<std::string, std::uint32_t>> ZoneMap::find_servers(
+    const std::string& server_name, const std::string& rack, const std::string& domain) const {
   std::map<std::string, std::uint32_t> servers;
   for (const Node& node : nodes_) {
-    const bool is_named = rack.empty() ? node.get_server_name() == server_name
-                                       : absl::EqualsIgnoreCase(node.description.rack(), rack);
+    const bool is_named = !domain.empty()
+                              ? absl::EqualsIgnoreCase(node.description.domain(), domain)
+                          : !rack.empty() ? absl::EqualsIgnoreCase(node.description.rack(), rack)
+                                          : node.get_server_name() == server_name;
     if (is_named && node.is_registered) servers.emplace(node.get_server_name(), node.server);
   }
   if (!servers.empty()) return servers;
-  return make_error(StatusCode::kNotFound, "the zone has no {} named \"{}\"",
-                    rack.empty() ? "server" : "rack", rack.empty() ? server_name : rack);
+  const auto [kind, name] = !domain.empty() ? std::pair("domain", domain)
+                            : !rack.empty() ? std::pair("rack", rack)
+                                            : std::pair("server", server_name);
+  return make_error(StatusCode::kNotFound, "the zone has no {} named \"{}\"", kind, name);
 }
 
 bool ZoneMap::are_all_nodes_reporting() const {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "placement/domain_index.h"
 #include "placement/group_index.h"
 #include "placement/node.h"
 #include "placement/slow_node_detector.h"
@@ -36,8 +37,7 @@ class NameTable {
 // The zone's nodes, their space and their health, rebuilt from reports by each leader.
 class ZoneMap {
  public:
-  // (free bytes, node), most free first.
-  using FreeIndex = absl::btree_set<std::pair<std::uint64_t, NodeIndex>, std::greater<>>;
+  using FreeIndex = placement::FreeIndex;
   using HolderIndex = absl::btree_set<std::pair<PairId, NodeIndex>>;
 
   // Adds the node if it is unknown. References to nodes stay valid.
@@ -85,9 +85,10 @@ class ZoneMap {
   [[nodiscard]] const GroupIndex& get_groups() const { return groups_; }
   [[nodiscard]] NameTable& get_tenants() { return tenants_; }
   [[nodiscard]] const NameTable& get_tenants() const { return tenants_; }
-  // The servers of `rack`, or else the one named, as Node::server by name. Fails if there is none.
+  // The servers of `domain`, or else of `rack`, or else the one named, as Node::server by name.
+  // Fails if there is none.
   [[nodiscard]] Result<std::map<std::string, std::uint32_t>> find_servers(
-      const std::string& server_name, const std::string& rack) const;
+      const std::string& server_name, const std::string& rack, const std::string& domain) const;
   // The replicas of a reporting `node` whose peer is in the same rack.
   [[nodiscard]] std::vector<const ReportedReplica*> list_replicas_in_shared_rack(
       const Node& node) const;
@@ -101,9 +102,12 @@ class ZoneMap {
 
   // The emptiest node of each of `rack_count` racks, the emptiest first. Empty if the zone has too
   // few racks. The members are in two at most, so by default any pair has a target among them.
-  [[nodiscard]] std::vector<NodeIndex> list_spare_nodes(std::size_t rack_count = 3) const;
+  // With Distance::kSeparate, they are in different domains as far as the zone has any.
+  [[nodiscard]] std::vector<NodeIndex> list_spare_nodes(
+      std::size_t rack_count = 3, Distance distance = Distance::kSameDomain) const;
 
-  // These three cover the nodes that accept new replicas.
+  // These four cover the nodes that accept new replicas.
+  [[nodiscard]] const DomainIndex& get_domains() const { return domain_index_; }
   [[nodiscard]] const FreeIndex& get_free_index() const { return free_index_; }
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_bytes_; }
@@ -152,6 +156,7 @@ class ZoneMap {
   std::deque<Node> nodes_;
   absl::flat_hash_map<NodeId, NodeIndex> indexes_;
   NameTable racks_;
+  NameTable domains_;
   NameTable servers_;
   std::vector<std::vector<NodeIndex>> server_nodes_;
   NameTable tenants_;
@@ -165,6 +170,7 @@ class ZoneMap {
 
   std::vector<IndexedSpace> indexed_spaces_;
   FreeIndex free_index_;
+  DomainIndex domain_index_;
   std::uint64_t free_bytes_ = 0;
   std::uint64_t slow_free_bytes_ = 0;
   bool was_snapshot_space_low_ = false;  // On any node, during this leader's term.

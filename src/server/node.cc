@@ -198,6 +198,7 @@ pb::NodeDescription Node::describe_node() const {
   description.mutable_server_node_ids()->Add(options_.server_node_ids.begin(),
                                              options_.server_node_ids.end());
   description.set_rack(options_.rack);
+  description.set_domain(options_.domain);
   description.set_capacity_bytes(store_.get_nominal_capacity());
   description.mutable_pool_node_ids()->Add(options_.pool_node_ids.begin(),
                                            options_.pool_node_ids.end());

@@ -37,6 +37,7 @@ struct NodeOptions {
   std::uint32_t shard_index = 0;
   std::vector<NodeId> server_node_ids;  // Of all shards that the server runs.
   std::string rack;
+  std::string domain;  // Empty without a label.
   std::string address;
   std::string recovery_address;
   std::uint64_t bandwidth_bytes_per_second = 0;

@@ -28,6 +28,7 @@ ServerOptions read_server_options(ConfigReader& config) {
   NodeOptions& node = options.node;
   node.zone = disk.zone_name;
   node.rack = config.get_string("rack");
+  node.domain = config.get_string("domain", "");
   node.address = read_address(config, "address");
   node.recovery_address = read_address(config, "recovery_address");
   node.bandwidth_bytes_per_second = config.get_rate("bandwidth");

@@ -47,6 +47,7 @@ class Process:
     metrics_address: str | None
     namespace: str | None
     rack: str | None
+    domain: str | None
     recovery_port: int | None
     control_socket: Path | None
 

@@ -1,4 +1,4 @@
-"""Spread groups, work on a rack, and what placement tells an operator or a tenant in advance."""
+"""Spread groups, racks and domains, and what placement tells an operator or a tenant in advance."""
 
 import json
 
@@ -95,6 +95,33 @@ def test_rack_is_prepared_drained_and_resumed_as_a_whole(start_cluster):
     assert {server["mode"] for server in list_servers()} == {"in_service"}
     assert handle.pread(len(data), 0) == data
     assert "has no rack" in cluster.cli.run_failing("rack", "drain", "x", "--zone", "a")
+
+
+def test_volumes_spread_over_domains_and_a_domain_is_drained_as_a_whole(start_cluster):
+    cluster = start_cluster(domains=3, servers_per_zone=6, server_capacity="256MiB")
+    domains = {process.name: process.domain for process in cluster.list_processes("server")}
+    servers = cluster.cli.run("server", "list", "--zone", "a")["servers"]
+    assert {server["name"]: server["domain"] for server in servers} == domains
+    assert len({process.domain for process in cluster.list_processes("etcd")}) == 3
+    names = [cluster.create_volume(f"volume-{index}", 8 * MIB)["name"] for index in range(24)]
+
+    def list_domain_pairs():
+        return [{domains[server] for server in get_members(cluster, name)} for name in names]
+
+    assert all(len(pair) == 2 for pair in list_domain_pairs())
+    cluster.cli.run("domain", "maintenance", "A-Domain-1", "--zone", "a", "--restart-only")
+    check = ("domain", "check-stop", "a-domain-2", "--zone", "a")
+    wait_until(lambda: "no live copy" in cluster.cli.try_run(*check).stderr, "the stop is refused")
+    forecast = json.loads(cluster.cli.try_run(*check, "--json").stdout)
+    assert sorted(forecast["absent_servers"]) == ["a-server-1", "a-server-4"]
+
+    drained = cluster.cli.run("domain", "drain", "a-domain-1", "--zone", "a")["servers"]
+    assert [server["primary_count"] + server["mirror_count"] for server in drained] == [0, 0]
+    assert all(pair == {"a-domain-2", "a-domain-3"} for pair in list_domain_pairs())
+    cluster.cli.run("domain", "resume", "a-domain-1", "--zone", "a")
+    status = cluster.get_recovery_status()
+    assert (status["domain_count"], status["shared_domain_count"], status["servers"]) == (3, 0, [])
+    assert "has no domain" in cluster.cli.run_failing("domain", "drain", "x", "--zone", "a")
 
 
 def test_server_list_shows_versions(shared_cluster):

@@ -49,6 +49,35 @@ TEST_F(StallForecastTest, RackForecastMatchesTheLongestStall) {
   EXPECT_NEAR(expected.expected_stall_seconds(), find_longest_stall(), find_longest_stall() / 4);
 }
 
+TEST_F(StallForecastTest, ServerInMaintenanceCountsAsStopped) {
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, kGiB);
+  const std::string mirror_name = FluidZone::get_server_name(get_mirror(id));
+  const std::string primary_name = FluidZone::get_server_name(get_primary(id));
+  options_.settings.server_modes[mirror_name] = pb::SetServerMode::MAINTENANCE;
+  apply_settings();
+  zone.run_for(seconds(6));
+  const pb::StopForecast result = forecast(primary_name).value();
+  EXPECT_THAT(result.absent_server_names(), testing::ElementsAre(mirror_name));
+  EXPECT_THAT(result.unavailable_volume_ids(), testing::ElementsAre(id));
+  EXPECT_EQ(forecast(mirror_name)->unavailable_count(), 0);
+}
+
+TEST_F(StallForecastTest, CopiesOfAServerThatIsDownDelayThoseOfTheNextOne) {
+  options_.settings.budget = {.is_fraction = false, .value = 10 * kMiB};
+  auto& zone = create_zone();
+  const PairId small_id = create_volumes(1, kGiB, 100);
+  const PairId large_id = create_volumes(1, 2 * kGiB, 100);
+  zone.run_for(seconds(6));
+  const std::string name = FluidZone::get_server_name(get_mirror(large_id));
+  const double alone_seconds = forecast(name)->expected_stall_seconds();
+  zone.set_server_up(get_mirror(small_id), false);
+  zone.run_for(seconds(3));
+  const pb::StopForecast result = forecast(name).value();
+  EXPECT_EQ(result.pair_count(), 1);
+  EXPECT_NEAR(result.expected_stall_seconds(), 1.5 * alone_seconds, 0.1 * alone_seconds);
+}
+
 TEST_F(StallForecastTest, VolumeForecastCountsTheSmallerVolumesOfItsSource) {
   options_.server_count = 3;
   options_.server_capacity = 256 * kGiB;

@@ -1,0 +1,218 @@
+#include <set>
+
+#include "placement/stall_forecast.h"
+#include "tests/unit/placement/zone_fixture.h"
+
+namespace bulkhead::placement {
+namespace {
+
+using region::FluidZone;
+using std::chrono::seconds;
+
+class DomainsTest : public ZoneFixture {
+ protected:
+  DomainsTest() {
+    options_.server_count = 18;
+    options_.servers_per_rack = 2;
+    options_.domain_count = 3;
+  }
+
+  [[nodiscard]] const std::string& get_domain(std::size_t server) const {
+    return zone_->get_description(server).domain();
+  }
+  [[nodiscard]] std::ptrdiff_t count_shared_pairs() const {
+    return std::ranges::count_if(zone_->get_volumes(), [&](const region::FluidVolume& volume) {
+      const std::string& domain = get_domain(volume.members[0]);
+      return !domain.empty() && domain == get_domain(volume.members[1]);
+    });
+  }
+  // The volumes with a complete standby outside the domains of their members.
+  [[nodiscard]] std::size_t count_spread_standbys() const {
+    std::set<PairId> ids;
+    for (std::size_t server = 0; server < zone_->get_servers().size(); ++server) {
+      for (const auto& [id, copy] : zone_->get_servers()[server].candidates) {
+        if (copy.is_standby && !copy.abandoned_at && copy.missing_bytes < kMiB &&
+            get_domain(server) != get_domain(get_primary(id)) &&
+            get_domain(server) != get_domain(get_mirror(id))) {
+          ids.insert(id);
+        }
+      }
+    }
+    return ids.size();
+  }
+  [[nodiscard]] std::uint32_t count_cutovers() const {
+    std::uint32_t count = 0;
+    for (const auto& volume : zone_->get_volumes()) count += volume.cutover_count;
+    return count;
+  }
+  [[nodiscard]] std::vector<std::size_t> list_servers(const std::string& domain) const {
+    std::vector<std::size_t> servers;
+    for (std::size_t server = 0; server < zone_->get_servers().size(); ++server) {
+      if (get_domain(server) == domain) servers.push_back(server);
+    }
+    return servers;
+  }
+  void set_domain_up(const std::string& domain, bool is_up) {
+    for (const std::size_t server : list_servers(domain)) zone_->set_server_up(server, is_up);
+  }
+  void label_racks(const std::vector<std::string>& domains) {
+    for (std::size_t server = 0; server < options_.server_count; ++server) {
+      zone_->set_domain(server, domains[server / options_.servers_per_rack % domains.size()]);
+    }
+  }
+};
+
+TEST_F(DomainsTest, NewVolumesSpreadUpToTheRecoveryReserve) {
+  for (const std::size_t server_count : {6, 18, 240}) {
+    options_.server_count = server_count;
+    auto& zone = create_zone();
+    while (zone.create_volume({.size_bytes = kGiB}).ok()) continue;
+    EXPECT_GE(zone.get_volumes().size(), server_count * 30);
+    EXPECT_EQ(count_shared_pairs(), 0) << server_count << " servers";
+  }
+}
+
+TEST_F(DomainsTest, SmallDomainIsFoundAmongManyServers) {
+  options_.server_count = 400;
+  options_.domain_count = 1;
+  create_zone().set_domain(0, "small");
+  create_volumes(60, kGiB);
+  EXPECT_EQ(count_shared_pairs(), 0);
+}
+
+TEST_F(DomainsTest, SegmentsAndStandbysSpread) {
+  auto& zone = create_zone();
+  for (int index = 0; index < 40; ++index) {
+    region::FluidVolume volume{.size_bytes = 2 * kGiB, .writes_per_second = 1};
+    if (index < 20) volume.rules.set_segmented_volume_id(1000);
+    if (index % 2 == 0) volume.rules.set_standby(pb::PlacementRules::RESERVED);
+    ASSERT_TRUE(zone.create_volume(volume).ok());
+  }
+  zone.run_for(seconds(200));
+  EXPECT_EQ(count_shared_pairs(), 0);
+  EXPECT_EQ(count_spread_standbys(), 40);
+}
+
+TEST_F(DomainsTest, CloneTakesHoldersInTwoDomains) {
+  Scheduler scheduler({}, 1, Time());
+  std::vector<pb::NodeDescription> descriptions;
+  pb::PlaceVolume request;
+  request.set_volume_id(1);
+  request.set_size_bytes(kGiB);
+  // Servers 0 and 6 are in different racks of one domain.
+  for (const std::size_t server : {0, 6, 2}) {
+    descriptions.push_back(create_zone().get_description(server));
+    scheduler.handle_report(scheduler.add_node(descriptions.back()), {}, Time());
+    request.add_allowed_node_ids(server + 1);
+  }
+  scheduler.set_registered_nodes(descriptions);
+  const pb::Placed placed = scheduler.place_volume(request, Time()).value();
+  EXPECT_THAT((std::array{placed.primary_node_id(), placed.mirror_node_id()}),
+              testing::UnorderedElementsAre(1, 3));
+}
+
+TEST_F(DomainsTest, RecoveryAndDrainsKeepTheSpread) {
+  options_.settings.is_rebalancing_enabled = false;
+  auto& zone = create_zone();
+  create_volumes(100, kGiB, 10);
+  create_volumes(100, kGiB);
+  zone.set_server_up(0, false);
+  ASSERT_TRUE(wait_until_healthy(seconds(120)));
+  for (const std::size_t server : list_servers("domain-1")) {
+    options_.settings.server_modes[FluidZone::get_server_name(server)] =
+        pb::SetServerMode::DRAINING;
+  }
+  apply_settings();
+  zone.run_for(seconds(300));
+  for (const std::size_t server : list_servers("domain-1")) {
+    EXPECT_THAT(zone.get_servers()[server].pair_ids, testing::IsEmpty());
+  }
+  EXPECT_EQ(count_shared_pairs(), 0);
+}
+
+TEST_F(DomainsTest, WritersRecoverWithinTheLastDomainAndSpreadAgainByDeltas) {
+  options_.domain_count = 2;
+  options_.settings.is_standby_enabled = false;
+  auto& zone = create_zone();
+  create_volumes(30, kGiB, 1);
+  set_domain_up("domain-0", false);
+  ASSERT_TRUE(wait_until_healthy(seconds(60)));
+  zone.run_for(seconds(6));
+  EXPECT_EQ(get_status().shared_domain_count(), 30);
+  const double copied_bytes = get_copied_bytes();
+  set_domain_up("domain-0", true);
+  zone.run_for(seconds(200));
+  EXPECT_EQ(count_shared_pairs(), 0);
+  EXPECT_EQ(count_cutovers(), 60);
+  EXPECT_LT(get_copied_bytes() - copied_bytes, kGiB);
+}
+
+TEST_F(DomainsTest, FullZoneSpreadsOnceItIsLabeledWithOneMoveForEachPair) {
+  options_.domain_count = 0;
+  auto& zone = create_zone();
+  create_volumes(530, kGiB);
+  EXPECT_EQ(get_status().domain_count(), 0);
+  label_racks({"room-1", "room-2", "room-3"});
+  const std::ptrdiff_t shared_count = count_shared_pairs();
+  ASSERT_GT(shared_count, 100);
+  EXPECT_EQ(get_status().shared_domain_count(), shared_count);
+  zone.run_for(seconds(900));
+  EXPECT_EQ(count_shared_pairs(), 0);
+  EXPECT_EQ(get_status().shared_domain_count(), 0);
+  EXPECT_EQ(count_cutovers(), shared_count);
+}
+
+TEST_F(DomainsTest, ZoneWithOneDomainReportsAndMovesNothing) {
+  options_.domain_count = 1;
+  auto& zone = create_zone();
+  create_volumes(50, kGiB, 1);
+  zone.run_for(seconds(200));
+  EXPECT_EQ(get_status().shared_domain_count(), 0);
+  EXPECT_EQ(get_status().shared_domain_standby_count(), 0);
+  EXPECT_EQ(count_cutovers(), 0);
+}
+
+TEST_F(DomainsTest, LargeDomainTakesBothMembersOnlyOnceTheOthersAreFull) {
+  auto& zone = create_zone();
+  label_racks({"large", "large", "small"});
+  create_volumes(6 * 64, kGiB);
+  EXPECT_EQ(count_shared_pairs(), 0);
+  create_volumes(100, kGiB);
+  zone.run_for(seconds(300));
+  EXPECT_EQ(get_status().shared_domain_count(), 100);
+  EXPECT_EQ(count_cutovers(), 0);
+}
+
+TEST_F(DomainsTest, UnlabeledRacksCountAsDomainsOfTheirOwn) {
+  options_.domain_count = 0;
+  auto& zone = create_zone();
+  create_volumes(200, kGiB);
+  label_racks({"room", "ROOM", ""});
+  EXPECT_EQ(get_status().domain_count(), 1);
+  EXPECT_EQ(get_status().unlabeled_server_count(), 6);
+  ASSERT_GT(get_status().shared_domain_count(), 0);
+  zone.run_for(seconds(400));
+  EXPECT_EQ(get_status().shared_domain_count(), 0);
+}
+
+TEST_F(DomainsTest, ForecastOfADomainCountsThePairsInsideIt) {
+  options_.domain_count = 0;
+  auto& zone = create_zone();
+  create_volumes(100, kGiB);
+  label_racks({"room-1", "room-2"});
+  pb::ForecastStop request;
+  std::uint64_t unavailable_count = 0;
+  for (const char* domain : {"ROOM-1", "room-2"}) {
+    request.set_domain(domain);
+    unavailable_count +=
+        forecast_stop(zone.get_scheduler(), request, 10, zone.get_time())->unavailable_count();
+  }
+  EXPECT_EQ(unavailable_count, count_shared_pairs());
+  request.set_domain("room-3");
+  EXPECT_THAT(
+      get_message(forecast_stop(zone.get_scheduler(), request, 10, zone.get_time()).status()),
+      testing::HasSubstr("no domain named"));
+}
+
+}  // namespace
+}  // namespace bulkhead::placement
