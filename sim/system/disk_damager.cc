@@ -1,8 +1,11 @@
 #include "sim/system/disk_damager.h"
 
+#include <set>
+
 #include "common/check.h"
 #include "protocol/membership.pb.h"
 #include "protocol/node_state.pb.h"
+#include "sim/system/recovered_disk.h"
 #include "sim/system/volume_model.h"
 #include "storage/engine/format.h"
 
@@ -28,10 +31,29 @@ ByteRange find_last_batch(const Medium& medium, const DiskLayout& layout, std::s
   return range;
 }
 
+// Adds the VolumeModel::hash_block_address() of each block that an uncommitted write has stored.
+void hash_uncommitted_blocks(RecoveredDisk& disk, std::set<std::uint32_t>& hashes) {
+  const Store* store = disk.find_store();
+  if (store == nullptr) return;
+  for (const PairId id : store->list_replicas()) {
+    for (const UncommittedWrite& write : store->find_replica(id)->uncommitted_writes) {
+      if (write.range.length == 0 || write.range.length > kMaxIoSize) continue;
+      const Buffer data = disk.read(id, write.range).data;
+      for (std::uint64_t position = 0; position < data.size(); position += kBlockSize) {
+        if (const auto hash =
+                VolumeModel::hash_block_address(data.as_span().subspan(position, kBlockSize))) {
+          hashes.insert(*hash);
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 
 DiskDamager::DiskDamager(World& world, Zone& zone)
-    : random_(world.get_random().draw()),
+    : world_(world),
+      random_(world.get_random().draw()),
       zone_(zone),
       victim_(*random_.draw_element(zone.get_servers())),
       log_end_offset_(victim_.get_layout().get_log_end_offset()),
@@ -96,6 +118,26 @@ void DiskDamager::damage_blocks() {
 void DiskDamager::damage_data_area(double block_probability) {
   for (const std::uint64_t offset : victim_.get_medium().list_written_offsets()) {
     if (offset >= data_offset_ && random_.draw_chance(block_probability)) damage_block(offset);
+  }
+}
+
+void DiskDamager::damage_uncommitted_blocks() {
+  Medium& medium = victim_.get_medium();
+  std::set<std::uint32_t> hashes;
+  std::vector<ByteRange> last_batches;
+  for (std::size_t index = 0; index < victim_.get_layout().get_shard_count(); ++index) {
+    RecoveredDisk disk(world_, victim_, index);
+    hash_uncommitted_blocks(disk, hashes);
+    last_batches.push_back(find_last_batch(medium, victim_.get_layout(), index));
+  }
+  for (const auto& [offset, block] : Medium::Image(medium.get_image())) {
+    const std::optional<std::uint32_t> hash = VolumeModel::hash_block_address(*block);
+    const ByteRange range{offset, kBlockSize};
+    if (hash && hashes.contains(*hash) && !medium.is_cached(offset) &&
+        std::ranges::none_of(last_batches,
+                             [&](ByteRange batch) { return batch.overlaps(range); })) {
+      damage_block(offset);
+    }
   }
 }
 

@@ -27,6 +27,9 @@ class DiskDamager {
   // Flips bits in some blocks, or makes them unreadable.
   void damage_blocks();
   void damage_data_area(double block_probability);
+  // Every stored content of the blocks of the victim's uncommitted writes, in the data area and in
+  // the log before its last batches.
+  void damage_uncommitted_blocks();
   // Of any server, and only in the blocks of volumes that no other server's share includes.
   void damage_share(ServerHost& server, double block_probability);
   void set_misdirecting(bool is_misdirecting);
@@ -46,6 +49,7 @@ class DiskDamager {
   void install_image(const Image& image);
   void damage_block(std::uint64_t offset);
 
+  World& world_;
   Random random_;
   Zone& zone_;
   ServerHost& victim_;

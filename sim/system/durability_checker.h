@@ -17,6 +17,7 @@ class DurabilityChecker {
 
   VolumeModel& add_volume(VolumeId id);
   void add_clone(VolumeId id, const VolumeModel& snapshot);
+  [[nodiscard]] bool has_model(VolumeId id) const { return models_.contains(id); }
   VolumeModel& get_model(VolumeId id) { return models_.at(id); }
 
   // The write's data must have reached the durable media of both members of a committed config.

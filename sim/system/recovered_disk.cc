@@ -38,15 +38,18 @@ ReadResult RecoveredDisk::read(PairId id, ByteRange range) {
   const StoredReplica* replica = find_replica(id);
   ReadResult result{Buffer::allocate_zeroed(range.length)};
   if (replica == nullptr || replica->size <= range.offset) return result;
-  bool is_complete = false;
-  (*store_)->read(id, {range.offset, std::min(range.length, replica->size - range.offset)},
-                  [&](ReadResult content) {
-                    std::copy_n(content.data.data(), content.data.size(), result.data.data());
-                    result.bad_blocks = std::move(content.bad_blocks);
-                    is_complete = true;
-                  });
-  BULKHEAD_CHECK(world_.run_until([&] { return is_complete; }));
+  ReadResult content =
+      read_image(id, {range.offset, std::min(range.length, replica->size - range.offset)});
+  std::copy_n(content.data.data(), content.data.size(), result.data.data());
+  result.bad_blocks = std::move(content.bad_blocks);
   return result;
+}
+
+ReadResult RecoveredDisk::read_image(ImageId id, ByteRange range) {
+  std::optional<ReadResult> result;
+  (*store_)->read(id, range, [&](ReadResult content) { result = std::move(content); });
+  BULKHEAD_CHECK(world_.run_until([&] { return result.has_value(); }));
+  return *std::move(result);
 }
 
 }  // namespace bulkhead::sim

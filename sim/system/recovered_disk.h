@@ -20,6 +20,10 @@ class RecoveredDisk {
   // What the disk lacks reads as zeros: a member may learn of a new volume, or of its new size,
   // after the controller.
   ReadResult read(PairId id, ByteRange range);
+  // The image and the range must exist.
+  ReadResult read_image(ImageId id, ByteRange range);
+  // Null unless get_status() is OK.
+  [[nodiscard]] const Store* find_store() const { return store_.ok() ? store_->get() : nullptr; }
 
  private:
   [[nodiscard]] const StoredReplica* find_replica(PairId id) const;

@@ -5,6 +5,7 @@
 #include "sim/system/budget_checker.h"
 #include "sim/system/convergence.h"
 #include "sim/system/fault_injector.h"
+#include "sim/system/lost_block_checker.h"
 #include "sim/system/primary_checker.h"
 #include "sim/system/tracer.h"
 #include "sim/system/turn_checker.h"
@@ -160,7 +161,7 @@ class Simulation {
     start();
     run_faults();
     check_recovery();
-    return {verdict_.get_violation(), world_.get_digest(), collect_statistics()};
+    return {check_lost_blocks(), world_.get_digest(), collect_statistics()};
   }
 
  private:
@@ -243,6 +244,22 @@ class Simulation {
     for (const auto& server : zone_.get_servers()) {
       if (!server->is_damaged()) durability_.audit_server(*server);
     }
+  }
+
+  // Returns the run's violation. A lost block takes the place of one that is only its symptom.
+  std::optional<Violation> check_lost_blocks() {
+    static const std::set<std::string> kSymptoms{"io_error", "leaked_space", "stuck_tenant",
+                                                 "unhealthy_volume"};
+    const std::optional<Violation>& violation = verdict_.get_violation();
+    if (!verdict_.is_checked("lost_block") ||
+        !(violation ? kSymptoms.contains(violation->check) : has_marked_block(zone_))) {
+      return violation;
+    }
+    std::optional<Violation> lost_block = find_lost_block(world_, zone_, durability_);
+    if (!lost_block) return violation;
+    if (violation)
+      lost_block->details += fmt::format("; {}: {}", violation->check, violation->details);
+    return lost_block;
   }
 
   // It comes last, so that no discard ends a wait or frees space that the other checks would find.

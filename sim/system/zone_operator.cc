@@ -4,6 +4,7 @@
 
 #include "protocol/segment_layout.h"
 #include "protocol/volume_operation.h"
+#include "replication/replica_record.h"
 
 namespace bulkhead::sim {
 
@@ -101,7 +102,18 @@ void ZoneOperator::discard_copy(const ServerHost& server, PairId id, Sequence la
   request.mutable_volume()->set_volume_id(id);
   request.mutable_discard_copy()->set_server_name(server.get_name());
   request.mutable_discard_copy()->set_last_sequence(last_sequence);
-  zone_.get_controller_client().call(request, 5s, [](const auto&) {});
+  const auto send_request = [&](const pb::ReplicaRecord& record) {
+    request.mutable_discard_copy()->set_member_epoch(get_member_epoch(record, false));
+    zone_.get_controller_client().call(request, 5s, [](const auto&) {});
+  };
+  for (const Shard* shard : server.list_shards()) {
+    ReplicaTable& replicas = shard->get_node()->get_replicas();
+    const Replica* replica = replicas.find_replica(id);
+    if (replica != nullptr && replica->decide_release() >= Disposal::kKeepLaterWrites)
+      send_request(replica->get_record());
+    if (const auto* copy = replicas.get_set_aside_copies().find_copy(id))
+      send_request(copy->record);
+  }
 }
 
 std::vector<ZoneOperator::Survivor> ZoneOperator::list_waiting_survivors() const {

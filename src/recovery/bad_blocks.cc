@@ -1,6 +1,10 @@
 #include "recovery/bad_blocks.h"
 
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <functional>
 
 #include "common/check.h"
 #include "storage/engine/format.h"
@@ -67,37 +71,64 @@ bool may_have_been_read(const Replica& member, const BlockOrigin& origin) {
   });
 }
 
-bool is_lost_content(const Buffer& block, std::uint32_t lost_checksum) {
+bool is_lost_content(const Buffer& block, std::span<const std::uint32_t> lost_checksums) {
   return block.size() == kBlockSize &&
-         storage::compute_block_checksum(block.as_string_view()) == lost_checksum;
+         absl::c_linear_search(lost_checksums,
+                               storage::compute_block_checksum(block.as_string_view()));
 }
 
-void find_lost_content(Store& store, std::vector<ImageId> images, ByteRange range,
-                       std::uint32_t lost_checksum, absl::AnyInvocable<void(Buffer)> completion) {
+bool is_lost_content(const Buffer& block, std::uint32_t lost_checksum) {
+  return is_lost_content(block, {&lost_checksum, 1});
+}
+
+void find_lost_content(Store& store, std::vector<ImageId> images, std::uint64_t offset,
+                       std::vector<std::uint32_t> checksums,
+                       absl::AnyInvocable<void(Buffer)> completion) {
+  const ByteRange range{offset, kBlockSize};
+  std::erase_if(checksums, std::not_fn(storage::has_data));
+  // Zeros have no checksum, and so need no image that has not written the block.
+  absl::flat_hash_set<std::uint32_t> rows;
   std::erase_if(images, [&](ImageId image) {
     const StoredReplica* stored = store.find_replica(image.pair_id);
-    return stored == nullptr || !is_block_range(range, stored->size) ||
-           (image.snapshot_id != 0 && store.find_snapshot(image) == nullptr);
+    if (stored == nullptr || !is_block_range(range, stored->size) ||
+        (image.snapshot_id != 0 && store.find_snapshot(image) == nullptr)) {
+      return true;
+    }
+    const std::optional<std::uint32_t> row = store.find_block_row(image, offset);
+    return !row || !rows.insert(*row).second;
   });
-  if (images.empty()) return completion({});
+  if (images.empty() || checksums.empty()) return completion({});
   const ImageId image = images.front();
   images.erase(images.begin());
   store.read(image, range,
-             [&store, images = std::move(images), range, lost_checksum,
+             [&store, images = std::move(images), offset, checksums = std::move(checksums),
               completion = std::move(completion)](ReadResult content) mutable {
-               if (is_lost_content(content.data, lost_checksum))
+               if (is_lost_content(content.data, checksums))
                  return completion(std::move(content.data));
-               find_lost_content(store, std::move(images), range, lost_checksum,
+               find_lost_content(store, std::move(images), offset, std::move(checksums),
                                  std::move(completion));
              });
 }
 
-std::vector<ImageId> list_kept_images(const Store& store, const ReplicaTable& replicas, PairId id) {
+std::vector<ImageId> list_images(const Store& store, const ReplicaTable& replicas, PairId id) {
   std::vector<ImageId> images;
+  const auto add_lineage = [&](PairId store_id) {
+    if (store.find_replica(store_id) == nullptr) return;
+    images.emplace_back(store_id);
+    for (const StoredSnapshot& snapshot : store.list_snapshots(store_id))
+      images.emplace_back(store_id, snapshot.id);
+    images.emplace_back(store_id, kOriginSnapshotId);
+  };
+  add_lineage(id);
   const auto [first, last] = replicas.get_set_aside_copies().get_copies().equal_range(id);
-  for (auto entry = first; entry != last; ++entry) images.emplace_back(entry->second.store_id);
-  if (store.find_snapshot({id, kPreservedHeadId}) != nullptr)
-    images.emplace_back(id, kPreservedHeadId);
+  for (auto entry = first; entry != last; ++entry) add_lineage(entry->second.store_id);
+  return images;
+}
+
+std::vector<ImageId> list_other_images(const Store& store, const ReplicaTable& replicas,
+                                       PairId id) {
+  std::vector<ImageId> images = list_images(store, replicas, id);
+  std::erase(images, ImageId(id));
   return images;
 }
 

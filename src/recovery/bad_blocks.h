@@ -30,12 +30,16 @@ bool may_have_been_read(const Replica& member, const BlockOrigin& origin);
 // Whether `block` is the content that had the checksum in ReadResult::lost_checksums. That is the
 // test that a read from the own disk must pass. A checksum of format 2 or 3 matches nothing.
 bool is_lost_content(const Buffer& block, std::uint32_t lost_checksum);
-// Passes the first block in `range` of `images` that has `lost_checksum`, or an empty buffer.
-// With nothing to read, it does so at once.
-void find_lost_content(Store& store, std::vector<ImageId> images, ByteRange range,
-                       std::uint32_t lost_checksum, absl::AnyInvocable<void(Buffer)> completion);
-// The pair's copies that are set aside, and its preserved head.
-std::vector<ImageId> list_kept_images(const Store& store, const ReplicaTable& replicas, PairId id);
+bool is_lost_content(const Buffer& block, std::span<const std::uint32_t> lost_checksums);
+// Passes the first block at `offset` of `images` that has one of `checksums`, or an empty buffer.
+// It reads a block that several images share once. With nothing to read, it completes at once.
+void find_lost_content(Store& store, std::vector<ImageId> images, std::uint64_t offset,
+                       std::vector<std::uint32_t> checksums,
+                       absl::AnyInvocable<void(Buffer)> completion);
+// Every image of the pair on this node, whatever its replica's role. A repair searches all of them.
+std::vector<ImageId> list_images(const Store& store, const ReplicaTable& replicas, PairId id);
+// The same without the replica's head, for a caller that has read it.
+std::vector<ImageId> list_other_images(const Store& store, const ReplicaTable& replicas, PairId id);
 
 enum class BlockMatch {
   kNone,

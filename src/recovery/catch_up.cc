@@ -16,19 +16,20 @@ constexpr std::uint64_t kRelayedPieceSize = 64 * kKiB;
 constexpr std::uint64_t kMaxRelayBacklog = 4 * kRelayedPieceSize;
 
 // `content` starts at `start_offset`. Returns the bad blocks whose substitute is the peer's mark.
-std::vector<std::uint64_t> apply_substitutes(const std::map<std::uint64_t, Buffer>& substitutes,
-                                             std::uint64_t start_offset, ReadResult& content) {
+std::vector<std::uint64_t> apply_substitutes(
+    const std::map<std::uint64_t, Repairer::Substitute>& substitutes, std::uint64_t start_offset,
+    ReadResult& content) {
   std::vector<std::uint64_t> unchanged_blocks;
   if (substitutes.empty()) return unchanged_blocks;
   content.data = Buffer::copy_from(content.data.as_string_view());
-  for (const auto& [offset, data] : substitutes) {
+  for (const auto& [offset, substitute] : substitutes) {
     if (std::ranges::find(content.bad_blocks, offset) == content.bad_blocks.end()) continue;
-    if (data.empty()) {
+    std::copy_n(substitute.data.data(), kBlockSize, content.data.data() + (offset - start_offset));
+    if (substitute.is_bad) {
       unchanged_blocks.push_back(offset);
-      continue;
+    } else {
+      std::erase(content.bad_blocks, offset);
     }
-    std::erase(content.bad_blocks, offset);
-    std::copy_n(data.data(), kBlockSize, content.data.data() + (offset - start_offset));
   }
   return unchanged_blocks;
 }
@@ -205,9 +206,10 @@ void CatchUp::handle_content(PairId id, ReadResult content) {
 }
 
 void CatchUp::request_substitutes(PairId id, Job& job, const std::vector<std::uint64_t>& offsets) {
-  auto on_substitute = job.scope.wrap([&job](std::uint64_t offset, Buffer data) {
-    if (!job.content) job.substitutes.insert_or_assign(offset, std::move(data));
-  });
+  auto on_substitute =
+      job.scope.wrap([&job](std::uint64_t offset, Repairer::Substitute substitute) {
+        if (!job.content) job.substitutes.insert_or_assign(offset, std::move(substitute));
+      });
   repairer_.repair_blocks(*replicas_.find_replica(id), offsets,
                           job.scope.wrap([this, &job](bool is_readable) {
                             job.is_reading = false;

@@ -39,11 +39,11 @@ class CatchUp {
     bool is_reading = false;
     bool is_repair_failed = false;
     std::optional<ReadResult> content;  // Of next_sequence.
-    // The peer's own content of the bad blocks of next_sequence, by offset. It is empty if the
-    // peer has a mark instead.
-    std::map<std::uint64_t, Buffer> substitutes;
-    std::vector<std::uint64_t> unchanged_blocks;  // The bad blocks of `content` with such a mark.
-    bool has_substitute = false;                  // In `content`.
+    // Of the bad blocks of next_sequence, by offset.
+    std::map<std::uint64_t, Repairer::Substitute> substitutes;
+    std::vector<std::uint64_t>
+        unchanged_blocks;         // The bad blocks of `content` that the peer has marked.
+    bool has_substitute = false;  // In `content`.
     std::uint64_t piece_offset = 0;
     CallbackScope scope;
   };

@@ -62,35 +62,22 @@ BlockMatch match_request(const Store& store, ReplicaTable& replicas, NodeId send
                                                         : match;
 }
 
-// A former member whose versions prove nothing may still hold the content with the lost checksum.
-bool may_hold_lost_content(ReplicaTable& replicas, const pb::PeerMessage& message) {
-  const Replica* replica = replicas.find_replica(PairId(message.volume_id()));
-  const pb::FetchBlock& request = message.fetch_former_block();
-  return request.lost_checksum() != 0 && replica != nullptr && replica->is_former_member() &&
-         replica->contains({request.offset(), kBlockSize});
+std::vector<std::uint32_t> list_checksums(const pb::FetchBlock& request) {
+  std::vector<std::uint32_t> checksums{request.lost_checksum()};
+  checksums.insert(checksums.end(), request.other_checksums().begin(),
+                   request.other_checksums().end());
+  return checksums;
 }
 
-// The images other than the head that may have a block with the request's lost checksum.
-std::vector<ImageId> list_searched_images(const Store& store, const ReplicaTable& replicas,
-                                          const pb::PeerMessage& message) {
-  const PairId id(message.volume_id());
-  std::vector<ImageId> images = list_kept_images(store, replicas, id);
-  const ImageId reverted_image(id, SnapshotId(message.fetch_former_block().revert_snapshot_id()));
-  if (reverted_image.snapshot_id != 0 && store.find_snapshot(reverted_image) != nullptr)
-    images.push_back(reverted_image);
-  return images;
-}
-
-// A copy that is set aside stands in for a bad block, as if the disk had returned it again.
+// Another image stands in for a bad block of the head, as if the disk had returned it again.
 void read_block(Store& store, const ReplicaTable& replicas, PairId id, std::uint64_t offset,
                 absl::AnyInvocable<void(ReadResult)> completion) {
-  const ByteRange range{offset, kBlockSize};
-  store.read(id, range,
-             [&store, images = list_kept_images(store, replicas, id), range,
+  store.read(id, {offset, kBlockSize},
+             [&store, images = list_other_images(store, replicas, id), offset,
               completion = std::move(completion)](ReadResult content) mutable {
                if (content.bad_blocks.empty()) return completion(std::move(content));
-               const std::uint32_t lost_checksum = content.lost_checksums.front();
-               find_lost_content(store, std::move(images), range, lost_checksum,
+               std::vector<std::uint32_t> checksums = content.lost_checksums;
+               find_lost_content(store, std::move(images), offset, std::move(checksums),
                                  [content = std::move(content),
                                   completion = std::move(completion)](Buffer data) mutable {
                                    completion(data.empty() ? std::move(content)
@@ -146,14 +133,8 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
               .relay = std::move(relay),
               .message = make_peer_message(PairId(message.volume_id()), message.exchange_id())};
   reply.message.mutable_fetched_block()->set_offset(offset);
-  if (match_request(store_, replicas_, sender, message) == BlockMatch::kNone &&
-      !may_hold_lost_content(replicas_, message)) {
-    if (message.has_fetch_former_block() &&
-        !list_searched_images(store_, replicas_, message).empty()) {
-      return search_preserved_head(message, std::move(reply));
-    }
-    return reply.relay ? reply.relay->send(reply.message) : inbound_.send(sender, reply.message);
-  }
+  if (match_request(store_, replicas_, sender, message) == BlockMatch::kNone)
+    return search_preserved_head(message, std::move(reply));
   const bool was_marked =
       find_block_origin(store_, PairId(message.volume_id()), offset).has_value();
   auto queue_block = [this, message, was_marked,
@@ -165,32 +146,29 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
       block.set_is_exact(match == BlockMatch::kExact);
       if (content.bad_blocks.empty()) {
         block.set_outcome(pb::FetchedBlock::FOUND);
-        block.set_needs_write(needs_write(store_, replica, get_block_request(message)));
+        reply.payload = std::move(content.data);
         if (replica.is_former_member()) replicas_.record_supplied_block(replica);
       } else {
         // A block that was marked may have been repaired since the read began.
         if (replica.is_member() && !was_marked)
           mark_bad_block(store_, replicas_, replica, block.offset());
         describe_bad_block(store_, replica, get_block_request(message), block);
+        block.set_lost_checksum(content.lost_checksums.front());
       }
-    } else if (may_hold_lost_content(replicas_, message) && content.bad_blocks.empty() &&
-               is_lost_content(content.data, message.fetch_former_block().lost_checksum())) {
-      block.set_outcome(pb::FetchedBlock::FOUND);
-      block.set_needs_write(true);
-      replicas_.record_supplied_block(*replicas_.find_replica(PairId(message.volume_id())));
+      block.set_needs_write(needs_write(store_, replica, get_block_request(message)));
     }
-    if (block.outcome() == pb::FetchedBlock::FOUND) reply.payload = std::move(content.data);
     search_preserved_head(message, std::move(reply));
   };
   read_block(store_, replicas_, PairId(message.volume_id()), offset, std::move(queue_block));
 }
 
 void RepairSource::search_preserved_head(const pb::PeerMessage& request, Reply reply) {
-  if (request.has_fetch_block() || reply.has_exact_block()) return queue_reply(std::move(reply));
+  if (request.has_fetch_block() || reply.has_exact_block())
+    return search_images(request, std::move(reply));
   const ImageId image(PairId(request.volume_id()), kPreservedHeadId);
   if (match_request(store_, replicas_, reply.receiver, request, image.snapshot_id) ==
       BlockMatch::kNone) {
-    return search_kept_images(request, std::move(reply));
+    return search_images(request, std::move(reply));
   }
   store_.read(
       image, {request.fetch_former_block().offset(), kBlockSize},
@@ -206,29 +184,35 @@ void RepairSource::search_preserved_head(const pb::PeerMessage& request, Reply r
           reply.set_found_block(std::move(content.data), match, /*needs_write=*/!is_removed);
           replicas_.record_supplied_block(replica);
         }
-        search_kept_images(request, std::move(reply));
+        search_images(request, std::move(reply));
       });
 }
 
-void RepairSource::search_kept_images(const pb::PeerMessage& request, Reply reply) {
+void RepairSource::search_images(const pb::PeerMessage& request, Reply reply) {
+  if (reply.has_exact_block()) return queue_reply(std::move(reply));
   const PairId id(request.volume_id());
-  const pb::FetchBlock& fetch = request.fetch_former_block();
-  if (fetch.lost_checksum() == 0 || reply.has_exact_block()) return queue_reply(std::move(reply));
-  find_lost_content(
-      store_, list_searched_images(store_, replicas_, request), {fetch.offset(), kBlockSize},
-      fetch.lost_checksum(), [this, id, reply = std::move(reply)](Buffer data) mutable {
-        if (!data.empty()) {
-          reply.set_found_block(std::move(data), BlockMatch::kNone, /*needs_write=*/true);
-          Replica* replica = replicas_.find_replica(id);
-          if (replica != nullptr && replica->is_former_member())
-            replicas_.record_supplied_block(*replica);
-        }
-        queue_reply(std::move(reply));
-      });
+  const pb::FetchBlock& fetch = get_block_request(request);
+  auto add_block = [this, id, is_for_peer = request.has_fetch_block(),
+                    reply = std::move(reply)](Buffer data) mutable {
+    if (data.empty()) return queue_reply(std::move(reply));
+    // A peer's FOUND would vouch for the block by its sequence numbers.
+    if (is_for_peer) {
+      reply.payload = std::move(data);
+    } else {
+      reply.set_found_block(std::move(data), BlockMatch::kNone, /*needs_write=*/true);
+    }
+    Replica* replica = replicas_.find_replica(id);
+    if (replica != nullptr && replica->is_former_member())
+      replicas_.record_supplied_block(*replica);
+    queue_reply(std::move(reply));
+  };
+  find_lost_content(store_, list_images(store_, replicas_, id), fetch.offset(),
+                    list_checksums(fetch), std::move(add_block));
 }
 
 bool RepairSource::Reply::has_exact_block() const {
-  return !payload.empty() && message.fetched_block().is_exact();
+  const pb::FetchedBlock& block = message.fetched_block();
+  return block.outcome() == pb::FetchedBlock::FOUND && block.is_exact();
 }
 
 void RepairSource::Reply::set_found_block(Buffer data, BlockMatch match, bool needs_write) {
@@ -237,10 +221,15 @@ void RepairSource::Reply::set_found_block(Buffer data, BlockMatch match, bool ne
   block.set_is_exact(match == BlockMatch::kExact);
   block.set_needs_write(needs_write);
   block.clear_earlier_origin();
+  block.clear_lost_checksum();
   payload = std::move(data);
 }
 
 void RepairSource::queue_reply(Reply reply) {
+  if (reply.message.fetched_block().outcome() == pb::FetchedBlock::RETRY && reply.payload.empty()) {
+    return reply.relay ? reply.relay->send(reply.message)
+                       : inbound_.send(reply.receiver, reply.message);
+  }
   store_.flush([this, reply = std::move(reply)]() mutable {
     if (reply.relay) return reply.relay->send(reply.message, std::move(reply.payload));
     reply.queued_at = runtime_.get_time();

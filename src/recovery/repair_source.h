@@ -39,9 +39,9 @@ class RepairSource {
   };
 
   // Each improves a reply that has no exact block, and passes it to the next. The first goes by
-  // versions, and the second by the lost checksum.
+  // versions, and the second by the request's checksums.
   void search_preserved_head(const pb::PeerMessage& request, Reply reply);
-  void search_kept_images(const pb::PeerMessage& request, Reply reply);
+  void search_images(const pb::PeerMessage& request, Reply reply);
   void queue_reply(Reply reply);
   void send_replies();
 

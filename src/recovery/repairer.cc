@@ -1,5 +1,6 @@
 #include "recovery/repairer.h"
 
+#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include "common/check.h"
 #include "common/volume_id.h"
 #include "recovery/bad_blocks.h"
+#include "storage/engine/error_marker.h"
 
 namespace bulkhead {
 namespace {
@@ -113,17 +115,52 @@ void Repairer::confirm_bad_block(const BlockAddress& address, ReadResult content
     }
     return finish_repair(address, true);
   } else {
-    repair.lost_checksum = content.lost_checksums.front();
-    repair.is_own_fault =
-        repair.lost_checksum != 0 || list_inherited_blocks(store_, *replica, repair.range).empty();
+    const std::uint32_t lost_checksum = content.lost_checksums.front();
+    if (lost_checksum != 0) repair.exact_checksums.push_back(lost_checksum);
+    repair.is_own_fault = (lost_checksum != 0 && content.placeholder_count == 0) ||
+                          list_inherited_blocks(store_, *replica, repair.range).empty();
   }
   mark_bad_block(store_, replicas_, *replica, offset);
-  find_lost_content(store_, list_kept_images(store_, replicas_, id), repair.range,
-                    repair.lost_checksum, repair.scope.wrap([this, &repair](Buffer data) {
-                      if (!data.empty()) repair.exact_block = std::move(data);
+  search_own_images(id, repair);
+}
+
+std::vector<std::uint32_t> Repairer::Repair::list_checksums() const {
+  std::vector<std::uint32_t> checksums = exact_checksums;
+  checksums.insert(checksums.end(), inexact_checksums.begin(), inexact_checksums.end());
+  return checksums;
+}
+
+bool Repairer::Repair::offer_by_checksum(const Buffer& data) {
+  if (is_lost_content(data, exact_checksums)) {
+    exact_block = data;  // As if the own disk had returned it again.
+    return true;
+  }
+  if (!is_lost_content(data, inexact_checksums)) return false;
+  inexact_block = data;
+  return true;
+}
+
+void Repairer::search_own_images(PairId id, Repair& repair) {
+  repair.is_confirmed = false;
+  find_lost_content(store_, list_other_images(store_, replicas_, id), repair.range.offset,
+                    repair.list_checksums(), repair.scope.wrap([this, &repair](const Buffer& data) {
+                      repair.offer_by_checksum(data);
                       repair.is_confirmed = true;
                       request_timer_.start(Duration::zero(), [this] { send_requests(); });
                     }));
+}
+
+bool Repairer::learn_checksum(PairId id, Repair& repair, std::uint32_t checksum, bool is_exact) {
+  std::vector<std::uint32_t>& checksums =
+      is_exact ? repair.exact_checksums : repair.inexact_checksums;
+  if (checksum == 0 || absl::c_linear_search(checksums, checksum) ||
+      absl::c_linear_search(repair.exact_checksums, checksum)) {
+    return false;
+  }
+  checksums.push_back(checksum);
+  for (auto& [node_id, request] : repair.requests) request = {.link = request.link};
+  search_own_images(id, repair);
+  return true;
 }
 
 Replica* Repairer::find_replica(const BlockAddress& address, const Repair& repair) {
@@ -223,25 +260,26 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
   }
   request = std::move(next);
   pb::PeerMessage message = make_peer_message(replica.get_id(), request.id);
-  if (request.is_for_peer) {
-    pb::FetchBlock& fetch = *message.mutable_fetch_block();
-    fetch.set_offset(repair.range.offset);
+  pb::FetchBlock& fetch =
+      is_for_peer ? *message.mutable_fetch_block() : *message.mutable_fetch_former_block();
+  fetch.set_offset(repair.range.offset);
+  fetch.set_last_sequence(replica.get_stored().last_sequence);
+  if (const std::vector<std::uint32_t> checksums = repair.list_checksums(); !checksums.empty()) {
+    fetch.set_lost_checksum(checksums.front());
+    fetch.mutable_other_checksums()->Add(checksums.begin() + 1, checksums.end());
+  }
+  if (is_for_peer) {
     fetch.set_epoch(replica.get_epoch());
     fetch.set_committed_sequence(write_sequence == 0 || request.is_for_substitute
                                      ? replica.get_stored().committed_sequence
                                      : write_sequence);
-    fetch.set_last_sequence(replica.get_stored().last_sequence);
   } else {
     const BlockOrigin origin = repair.acknowledged_origin.value_or(
         mark_bad_block(store_, replicas_, replica, repair.range.offset));
-    pb::FetchBlock& fetch = *message.mutable_fetch_former_block();
-    fetch.set_offset(repair.range.offset);
     fetch.set_epoch(origin.cutover_epoch);
     fetch.set_committed_sequence(origin.sequence);
     fetch.set_has_uncommitted_write(origin.has_uncommitted_write);
-    fetch.set_lost_checksum(repair.lost_checksum);
     fetch.set_revert_snapshot_id(replica.get_stored().revert_snapshot_id);
-    fetch.set_last_sequence(replica.get_stored().last_sequence);
     *fetch.mutable_history() = replica.get_history().get_list();
     fetch.set_cutover_epoch(replica.get_record().cutover_epoch());
   }
@@ -270,11 +308,17 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   if (request.is_for_peer != replica->has_peer(sender)) return;
   const bool is_found = block.outcome() == pb::FetchedBlock::FOUND && payload.size() == kBlockSize;
   const bool has_peer_origin = request.is_for_peer && block.has_earlier_origin();
-  if ((is_found || has_peer_origin) && request.is_for_substitute) {
-    pass_substitute(*replica, repair, is_found ? std::move(payload) : Buffer());
+  if ((is_found || (has_peer_origin && payload.empty())) && request.is_for_substitute) {
+    pass_substitute(
+        *replica, repair,
+        {is_found ? std::move(payload) : storage::make_placeholder(block.lost_checksum()),
+         /*is_bad=*/!is_found});
     return finish_repair(address, true);
   }
-  const bool is_exact = block.is_exact() && !request.uses_acknowledged_origin;
+  // How the holder's block relates to the lost one, by their sequence numbers.
+  const bool is_exact =
+      block.is_exact() && (request.is_for_peer || !request.uses_acknowledged_origin);
+  const bool is_inexact = !is_exact && (block.is_exact() || !block.needs_write());
   if (is_found && (request.is_for_peer || is_exact)) {
     // A complete candidate would never receive the block. A sealed replica asks again in the next
     // epoch.
@@ -283,9 +327,7 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
       return finish_repair(address, true);
     }
     if (block.needs_write()) repair.exact_block = std::move(payload);
-  } else if (is_found && is_lost_content(payload, repair.lost_checksum)) {
-    repair.exact_block = std::move(payload);  // As if the own disk had returned it again.
-  } else if (is_found && (block.is_exact() || !block.needs_write())) {
+  } else if (!repair.offer_by_checksum(payload) && is_found && is_inexact) {
     repair.inexact_block = std::move(payload);
   }
   if (block.has_earlier_origin() && !request.is_for_peer) {
@@ -298,6 +340,10 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
     repair.peer_marked_epoch = request.epoch;
   }
   if (try_offered_blocks(*replica, repair)) return finish_repair(address, true);
+  if ((is_exact || is_inexact) && !request.is_for_substitute &&
+      learn_checksum(address.first, repair, block.lost_checksum(), is_exact)) {
+    return;
+  }
   handle_missing_block(*replica, repair, request, block.outcome());
 }
 
@@ -409,8 +455,9 @@ void Repairer::store_block(Replica& replica, const Repair& repair, Buffer data) 
 }
 
 // The peer may end with the substitute or with the write's own content, so this replica must take
-// the block from it afterwards. An error marker ensures that even if the disk error is transient.
-void Repairer::pass_substitute(Replica& replica, Repair& repair, Buffer data) {
+// the block from it afterwards. An error marker ensures that even if the disk error is transient,
+// and has no checksum, because neither content may be taken from another image.
+void Repairer::pass_substitute(Replica& replica, Repair& repair, Substitute substitute) {
   const SubstituteHandler on_substitute = std::exchange(repair.on_substitute, nullptr);
   if (replica.is_sealed() || replica.find_uncommitted_write(repair.range) == 0) return;
   const PairId id = replica.get_id();
@@ -418,10 +465,10 @@ void Repairer::pass_substitute(Replica& replica, Repair& repair, Buffer data) {
   const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, offset);
   replicas_.replace_bad_block(
       replica, offset,
-      {.data = Buffer::copy_from(std::string(kBlockSize, 0)), .bad_blocks = {offset}},
+      {.data = storage::make_placeholder(storage::kErrorMarker), .bad_blocks = {offset}},
       store_.get_chunk_version(id, offset / kChunkSize));
   store_.mark_bad_blocks(id, {&offset, 1}, origin);
-  on_substitute(offset, std::move(data));
+  on_substitute(offset, std::move(substitute));
 }
 
 void Repairer::handle_missing_block(Replica& replica, Repair& repair, const Request& request,

@@ -21,9 +21,12 @@ class Repairer {
  public:
   // Receives false if no replica has the block, otherwise true: read it again.
   using Completion = absl::AnyInvocable<void(bool)>;
-  // Receives an offset, and the peer's content of that block, which may lack an uncommitted write.
-  // The content is empty if the peer has a mark instead.
-  using SubstituteHandler = std::function<void(std::uint64_t, Buffer)>;
+  // The peer's content of a block, which may lack an uncommitted write.
+  struct Substitute {
+    Buffer data;
+    bool is_bad = false;  // The peer has a mark, and `data` is the placeholder of its block.
+  };
+  using SubstituteHandler = std::function<void(std::uint64_t offset, Substitute)>;
 
   // The controller answers `query_config` with an update that has the volume's former members.
   Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,
@@ -73,6 +76,10 @@ class Repairer {
     virtual ~Repair() = default;
     void observe_write(ByteRange written) override { is_overwritten |= written.overlaps(range); }
 
+    [[nodiscard]] std::vector<std::uint32_t> list_checksums() const;
+    // Keeps `data` and returns true if it has one of the checksums.
+    bool offer_by_checksum(const Buffer& data);
+
     ByteRange range;
     std::uint64_t instance = 0;
     bool is_overwritten = false;
@@ -82,8 +89,11 @@ class Repairer {
     bool reports_loss = false;
     bool is_bad_on_former_member = false;
     bool is_missing_on_peer = false;
-    bool is_own_fault = false;        // The block is unreadable, and no error marker from a copy.
-    std::uint32_t lost_checksum = 0;  // See ReadResult.
+    bool is_own_fault = false;  // The block is unreadable, and no error marker from a copy.
+    // Of content that would be an exact or an inexact block: this replica's own lost checksum, and
+    // those of the holders whose block would be one if it were not bad.
+    std::vector<std::uint32_t> exact_checksums;
+    std::vector<std::uint32_t> inexact_checksums;
     // The controller's last answer. See pb::FormerMembers.
     std::optional<std::vector<NodeId>> former_member_ids;
     // The last epoch in which the peer reported an inherited mark on the block.
@@ -102,6 +112,10 @@ class Repairer {
 
   Repair& start_repair(Replica& replica, std::uint64_t offset);
   void confirm_bad_block(const BlockAddress& address, ReadResult content);
+  // Searches this node's images, and then lets the repair send its requests.
+  void search_own_images(PairId id, Repair& repair);
+  // Returns whether the checksum is new, in which case every holder is asked again.
+  bool learn_checksum(PairId id, Repair& repair, std::uint32_t checksum, bool is_exact);
   // Null if the repair is obsolete.
   Replica* find_replica(const BlockAddress& address, const Repair& repair);
   void send_requests();
@@ -118,7 +132,7 @@ class Repairer {
   bool try_offered_blocks(Replica& replica, Repair& repair);
   void store_block(Replica& replica, const Repair& repair, Buffer data);
   void count_repair(const Repair& repair);
-  void pass_substitute(Replica& replica, Repair& repair, Buffer data);
+  void pass_substitute(Replica& replica, Repair& repair, Substitute substitute);
   void handle_missing_block(Replica& replica, Repair& repair, const Request& request,
                             pb::FetchedBlock::Outcome outcome);
   void finish_repair(const BlockAddress& address, bool is_readable);

@@ -49,17 +49,17 @@ void SnapshotManager::apply_plan(const pb::SnapshotPlan& plan) {
       fetches_.erase(fetch);
     context_.index.delete_snapshot({id, snapshot_id});
   };
-  SnapshotId deferred_id;
+  std::set<SnapshotId> deferred_ids;
   for (const std::uint64_t snapshot_id : plan.deleted_snapshot_ids()) {
-    if (replica->may_hold_reverted_block(SnapshotId(snapshot_id))) {
-      deferred_id = SnapshotId(snapshot_id);
+    if (replica->may_hold_reverted_block()) {
+      deferred_ids.emplace(snapshot_id);
     } else {
       delete_snapshot(SnapshotId(snapshot_id));
     }
   }
 
   Goal& goal = goals_.try_emplace(id, context_.runtime).first->second;
-  if (deferred_id != 0) goal.deferred_deletion_id = deferred_id;
+  goal.deferred_deletion_ids.merge(deferred_ids);
   const std::vector<pb::HeldSnapshot> previous = std::exchange(goal.snapshots, {});
   for (const pb::SnapshotPlan::Entry& entry : plan.snapshots()) {
     if (entry.label().ByteSizeLong() > kMaxSnapshotLabelSize) {
@@ -165,11 +165,12 @@ void SnapshotManager::update_replica(PairId id) {
   std::vector<NodeId> holder_ids;
   for (const pb::Member& holder : list_holders(id, goal)) holder_ids.emplace_back(holder.node_id());
   Replica* replica = replicas_.find_replica(id);
-  if (goal.deferred_deletion_id != 0 && replica != nullptr &&
-      !replica->may_hold_reverted_block(goal.deferred_deletion_id)) {
-    const SnapshotId snapshot_id = std::exchange(goal.deferred_deletion_id, {});
-    replica->get_planned_snapshots().erase(snapshot_id);
-    context_.index.delete_snapshot({id, snapshot_id});
+  if (!goal.deferred_deletion_ids.empty() && replica != nullptr &&
+      !replica->may_hold_reverted_block()) {
+    for (const SnapshotId snapshot_id : std::exchange(goal.deferred_deletion_ids, {})) {
+      replica->get_planned_snapshots().erase(snapshot_id);
+      context_.index.delete_snapshot({id, snapshot_id});
+    }
   }
   if (holder_ids.empty() || (replica != nullptr && replica->get_instance() != goal.instance))
     fetches_.erase(id);

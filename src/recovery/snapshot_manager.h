@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "protocol/membership.pb.h"
 #include "recovery/snapshot_fetch.h"
@@ -27,8 +28,8 @@ class SnapshotManager {
 
     std::vector<pb::HeldSnapshot> snapshots;  // Newest first.
     std::optional<pb::OriginRequest> origin;
-    SnapshotId deferred_deletion_id;  // See Replica::may_hold_reverted_block().
-    std::uint64_t instance = 0;       // Of the replica during the fetch.
+    std::set<SnapshotId> deferred_deletion_ids;  // See Replica::may_hold_reverted_block().
+    std::uint64_t instance = 0;                  // Of the replica during the fetch.
     // Failures rotate through the holders, and then through the missing snapshots.
     std::size_t attempt_number = 0;
     std::size_t failure_count = 0;  // Since the last success or news.

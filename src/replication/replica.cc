@@ -104,11 +104,8 @@ bool Replica::may_have_reverted_after(Sequence sequence) const {
           last.sequence() > sequence);
 }
 
-bool Replica::may_hold_reverted_block(SnapshotId snapshot_id) const {
-  if (!is_former_member() || record_.requested_revert_snapshot_id() != snapshot_id ||
-      record_.requested_revert_number() <= record_.snapshot_progress().last_revert_number()) {
-    return false;
-  }
+bool Replica::may_hold_reverted_block() const {
+  if (!is_former_member()) return role_ == ReplicaRole::kCandidate && record_.has_kept_blocks();
   const DisposalFacts facts = collect_disposal_facts(DisposalFacts::Cause::kRelease);
   return !facts.primary || facts.primary->has_missing_blocks || !facts.mirror ||
          facts.mirror->has_missing_blocks;
@@ -128,11 +125,6 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
                  config.epoch(), config.version(), get_epoch(), get_config().version());
   const bool is_named = names_member(config, node_id_);
   if (is_intact()) record_.set_member_epoch(get_epoch());
-  for (const pb::VolumeOperation& operation : config.operations()) {
-    if (!is_named || !operation.has_revert()) continue;
-    record_.set_requested_revert_number(operation.number());
-    record_.set_requested_revert_snapshot_id(operation.revert().snapshot_id());
-  }
   if (record_.is_candidate()) {
     if (is_named || config.retained_node_id() == node_id_) promote_candidate(config);
   } else if (config.primary().node_id() == node_id_ && config.epoch() == config.history_id() &&

@@ -148,9 +148,9 @@ class Replica {
   }
   // Whether it may have applied a revert with a later sequence number.
   [[nodiscard]] bool may_have_reverted_after(Sequence sequence) const;
-  // Whether it has left its pair during a revert to this snapshot, which may therefore have a block
-  // that the members lack.
-  [[nodiscard]] bool may_hold_reverted_block(SnapshotId snapshot_id) const;
+  // Whether a member may lack a block that only a snapshot of this former member has, as after a
+  // revert that it has missed. It then keeps its deleted snapshots.
+  [[nodiscard]] bool may_hold_reverted_block() const;
   // Whether the controller is to list it for an operator. See KeptCopy.
   [[nodiscard]] bool is_kept_copy() const;
 

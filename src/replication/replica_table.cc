@@ -335,11 +335,9 @@ void ReplicaTable::add_former_member(Replica& replica, const pb::Member& former_
 void ReplicaTable::record_member_report(Replica& replica, NodeId member_id, MemberReport report) {
   BULKHEAD_CHECK(replica.is_former_member(), "pair {:016x}", replica.get_id());
   const Disposal previous = replica.decide_release();
-  const SnapshotId snapshot_id(replica.get_record().requested_revert_snapshot_id());
-  const bool was_snapshot_needed = replica.may_hold_reverted_block(snapshot_id);
+  const bool was_snapshot_needed = replica.may_hold_reverted_block();
   replica.member_reports_.insert_or_assign(member_id, std::move(report));
-  if (was_snapshot_needed && !replica.may_hold_reverted_block(snapshot_id))
-    notify_change(replica.get_id());
+  if (was_snapshot_needed && !replica.may_hold_reverted_block()) notify_change(replica.get_id());
   if (try_delete_replica(replica, Cause::kRelease)) return;
   const Disposal disposal = replica.decide_release();
   if (disposal == previous) return;

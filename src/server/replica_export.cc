@@ -37,6 +37,8 @@ Status copy_range(EventLoop& loop, Store& store, PairId pair_id, ByteRange range
       store.read(pair_id, {offset, std::min(kMaxIoSize, range.get_end() - offset)}, completion);
     });
     std::ranges::copy(content.bad_blocks, std::back_inserter(summary.bad_blocks));
+    for (const std::uint64_t bad_offset : content.bad_blocks)
+      std::fill_n(content.data.data() + (bad_offset - offset), kBlockSize, 0);
     BULKHEAD_RETURN_IF_ERROR(write_fully(output, offset, content.data));
   }
   return {};

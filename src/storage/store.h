@@ -157,10 +157,13 @@ struct LogDamage {
 struct ReadResult {
   Buffer data;
   // The offsets in the replica of the blocks that failed their checksum, could not be read, or
-  // hold an error marker, in order. They are zero in `data`.
+  // hold an error marker, in order. In `data`, each is a placeholder (engine/error_marker.h).
   std::vector<std::uint64_t> bad_blocks;
-  // Set only by Store::read(): for each of those, the checksum of the lost content, or 0.
+  // The rest is set only by a read. For each bad block, the checksum of the lost content, or 0.
   std::vector<std::uint32_t> lost_checksums = {};
+  std::size_t placeholder_count = 0;  // The bad blocks that are error markers with a checksum.
+  // The offsets of the intact blocks that have a checksum of format 2 or 3, in order.
+  std::vector<std::uint64_t> legacy_blocks = {};
 };
 
 // A whole chunk that is durable and belongs to no replica yet. Only the store uses the fields.
@@ -339,8 +342,8 @@ class Store {
 
   // For copies. Replaces blocks within one chunk, or frees the whole chunk if `content.data` is
   // empty, and sets the chunk's version, which may fall. A freed chunk is listed as trimmed unless
-  // `version` is 0. Bad blocks are stored as error markers. No other image changes. A snapshot
-  // must have no clone.
+  // `version` is 0. Bad blocks are stored as error markers, with their placeholders' checksums. No
+  // other image changes. A snapshot must have no clone.
   virtual void install_blocks(ImageId id, std::uint64_t offset, ReadResult content,
                               Sequence version) = 0;
   // For copies. Writes kChunkSize bytes outside the order of mutations, so that no flush waits for
@@ -417,6 +420,10 @@ class Store {
   // `range` is at most kMaxIoSize long.
   virtual void read(ImageId id, ByteRange range,
                     absl::AnyInvocable<void(ReadResult)> completion) = 0;
+  // Like read(), within one chunk. It also stores the legacy blocks again, with present checksums,
+  // unless the range is changed meanwhile.
+  virtual void scrub(ImageId id, ByteRange range,
+                     absl::AnyInvocable<void(ReadResult)> completion) = 0;
   // Lists a superset of what the writes and trims after `base` have changed in a nonempty prefix of
   // `range`, at some moment between call and completion. The work of a call is bounded. With a
   // `base` of 0, whatever is not listed reads as zeros. The replica's sequence must not be reset
@@ -441,6 +448,9 @@ class Store {
                                                           SnapshotId other_id) const = 0;
   // One bit for each block of the chunk. A block whose bit is clear reads as zeros.
   [[nodiscard]] virtual std::uint64_t get_written_blocks(ImageId id, std::uint64_t index) const = 0;
+  // Equal for the images that share the block, until the next mutation. Empty if it is not written.
+  [[nodiscard]] virtual std::optional<std::uint32_t> find_block_row(ImageId id,
+                                                                    std::uint64_t offset) const = 0;
   // kChunkSize times the number of chunks that hold data. Constant time.
   [[nodiscard]] virtual std::uint64_t get_stored_bytes(ImageId id) const = 0;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/injected_bug.h"
+#include "storage/engine/error_marker.h"
 
 namespace bulkhead::storage {
 namespace {
@@ -160,23 +161,30 @@ void BlockReader::finish_step(Operation& operation) {
   if (--operation.pending_count == 0) complete_operation(operation);
 }
 
+void BlockReader::verify_content(const Block& block, std::uint64_t offset, std::uint8_t* data,
+                                 ReadResult& result) {
+  if (has_data(block.checksum) && !block.is_unreadable) {
+    const std::string_view content(reinterpret_cast<const char*>(data), kBlockSize);
+    if (decode_placeholder(content) == block.checksum) {
+      ++result.placeholder_count;
+    } else if (block.disk_offset == 0 || compute_block_checksum(content) == block.checksum ||
+               is_bug_injected("ignore_checksum")) {
+      return;
+    } else if (compute_checksum(content) == block.checksum) {
+      return result.legacy_blocks.push_back(offset);
+    }
+  }
+  fill_placeholder(data, block.checksum);
+  if (block.checksum == kZeroBlock) return;
+  result.bad_blocks.push_back(offset);
+  result.lost_checksums.push_back(block.checksum);
+}
+
 void BlockReader::complete_operation(Operation& operation) {
   ReadResult result{.data = std::move(operation.data)};
   for (std::size_t i = 0; i < operation.blocks.size(); ++i) {
-    const Block& block = operation.blocks[i];
-    const std::string_view content =
-        result.data.as_string_view().substr(i * kBlockSize, kBlockSize);
-    const bool is_bad = block.checksum == kErrorMarker ||
-                        (has_data(block.checksum) && block.disk_offset != 0 &&
-                         (block.is_unreadable || (!verify_block(content, block.checksum) &&
-                                                  !is_bug_injected("ignore_checksum"))));
-    if (is_bad) {
-      result.bad_blocks.push_back(operation.offset + i * kBlockSize);
-      result.lost_checksums.push_back(block.checksum);
-    }
-    if (is_bad || block.checksum == kZeroBlock) {
-      std::memset(result.data.data() + i * kBlockSize, 0, kBlockSize);
-    }
+    verify_content(operation.blocks[i], operation.offset + i * kBlockSize,
+                   result.data.data() + i * kBlockSize, result);
   }
   const bool is_generation_drained = --operation.generation->active_read_count == 0 &&
                                      operation.generation != &state_.table.get_open_generation();

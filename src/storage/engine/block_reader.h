@@ -54,6 +54,9 @@ class BlockReader {
   void start_operation(OperationPointer operation);
   void read_run(const OperationPointer& operation, std::size_t first, std::size_t count);
   void finish_step(Operation& operation);
+  // Replaces `data` unless it is the block's content, and adds what it finds to `result`.
+  static void verify_content(const Block& block, std::uint64_t offset, std::uint8_t* data,
+                             ReadResult& result);
   void complete_operation(Operation& operation);
   void add_ready_operation(OperationPointer operation);
   void schedule_ready_operations();

@@ -14,7 +14,7 @@
 
 namespace bulkhead::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 4;
+inline constexpr std::uint32_t kFormatVersion = 5;
 inline constexpr std::uint32_t kOldestFormatVersion = 2;
 inline constexpr std::uint64_t kBlocksPerChunk = kChunkSize / kBlockSize;
 inline constexpr std::uint64_t kSuperblockAreaSize = 2 * kBlockSize;
@@ -22,7 +22,8 @@ inline constexpr std::uint64_t kLogAreaCount = 3;
 inline constexpr std::uint64_t kMaxMetadataSize = 256 * kKiB;
 inline constexpr std::uint64_t kMaxCapacity = 512 * kTiB;
 
-// Two values are reserved for blocks that have no data on disk.
+// Two values are reserved for blocks that have no data on disk. The first is that of an error
+// marker whose lost checksum is unknown.
 using Checksum = std::uint32_t;
 inline constexpr Checksum kErrorMarker = 0;
 inline constexpr Checksum kZeroBlock = 1;

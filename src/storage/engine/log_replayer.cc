@@ -9,6 +9,7 @@
 #include "common/check.h"
 #include "common/injected_bug.h"
 #include "storage/engine/bit_correction.h"
+#include "storage/engine/error_marker.h"
 
 namespace bulkhead::storage {
 namespace {
@@ -48,12 +49,15 @@ bool load_blocks(const BatchHeader& header, std::string_view bytes, std::vector<
     for (const std::size_t index : list_logged_indexes(record)) {
       const std::string_view block = blocks.substr(0, kBlockSize);
       if (block.empty()) return false;
-      if (verify_block(block, record.checksums[index])) {
+      if (is_stored_block(block, record.checksums[index])) {
         record.logged_blocks.push_back(Buffer::copy_from(block));
       } else if (is_followed_by_batch(header, bytes)) {
         spdlog::warn("a data block of log batch {} is damaged, and is now a bad block",
                      header.number);
-        record.checksums[index] = kErrorMarker;
+        Buffer placeholder = make_placeholder(record.checksums[index]);
+        record.checksums[index] = decode_placeholder(placeholder.as_string_view());
+        if (has_data(record.checksums[index]))
+          record.logged_blocks.push_back(std::move(placeholder));
       } else {
         return false;
       }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/injected_bug.h"
+#include "storage/engine/error_marker.h"
 
 namespace bulkhead::storage {
 namespace {
@@ -206,7 +207,7 @@ void PageMerger::read_sources(std::span<const Source> sources, int attempt) {
     --pending_count_;
     for (const Source& source : sources) {
       const Buffer block = data.slice(source.disk_offset - offset, kBlockSize);
-      if (status.ok() && verify_block(block.as_string_view(), source.block->checksum)) {
+      if (status.ok() && is_stored_block(block.as_string_view(), source.block->checksum)) {
         // A slice of a read with gaps would keep several times the window in memory.
         const bool is_dense = 2 * sources.size() * kBlockSize > data.size();
         source.block->data = is_dense ? block : Buffer::copy_from(block.as_span());
@@ -254,8 +255,8 @@ void PageMerger::rewrite_span(const MergedRow& row, const Status& status, const 
   const std::uint32_t first = row.blocks.front().index;
   for (std::uint32_t index = first; index <= row.blocks.back().index; ++index) {
     if ((row.kept_mask >> index & 1U) != 0 && has_data(row.checksums[index]) &&
-        !verify_block(span.as_string_view().substr((index - first) * kBlockSize, kBlockSize),
-                      row.checksums[index]) &&
+        !is_stored_block(span.as_string_view().substr((index - first) * kBlockSize, kBlockSize),
+                         row.checksums[index]) &&
         !is_bug_injected("rewrite_unverified_span")) {
       return write_blocks(row);
     }

@@ -12,7 +12,9 @@
 #include "storage/engine/change_listing.h"
 #include "storage/engine/checkpointer.h"
 #include "storage/engine/checksum_cache.h"
+#include "storage/engine/checksum_upgrader.h"
 #include "storage/engine/discarder.h"
+#include "storage/engine/error_marker.h"
 #include "storage/engine/fail_stop_disk.h"
 #include "storage/engine/log_writer.h"
 #include "storage/engine/metadata_scrubber.h"
@@ -457,6 +459,11 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     reader_.read(catalog_.get_image(id), range, std::move(completion));
   }
 
+  void scrub(ImageId id, ByteRange range,
+             absl::AnyInvocable<void(ReadResult)> completion) override {
+    checksum_upgrader_.scrub(id, range, std::move(completion));
+  }
+
   void list_changes(ImageId id, Sequence base, ByteRange range,
                     absl::AnyInvocable<void(ChangePage)> completion) override {
     list_later(id, base, range, std::move(completion), [this, base, range](ImageView image) {
@@ -507,6 +514,19 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   [[nodiscard]] std::uint64_t get_written_blocks(ImageId id, std::uint64_t index) const override {
     const ImageView image = catalog_.get_image(id);
     return index < kAllChunks.end ? image.lineage->find_written_blocks(image.slot, index) : 0;
+  }
+
+  [[nodiscard]] std::optional<RowIndex> find_block_row(ImageId id,
+                                                       std::uint64_t offset) const override {
+    const ImageView image = catalog_.get_image(id);
+    const std::uint64_t index = offset / kChunkSize;
+    std::optional<RowIndex> found_row;
+    image.lineage->visit_rows(image.slot, index, [&](const Lineage&, RowIndex row) {
+      if ((table_.get_row(row).written_mask & compute_block_mask(index, {offset, kBlockSize})) != 0)
+        found_row = row;
+      return !found_row;
+    });
+    return found_row;
   }
 
   [[nodiscard]] std::uint64_t get_stored_bytes(ImageId id) const override {
@@ -590,6 +610,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     BULKHEAD_CHECK(!is_read_only_);
     const Status status = catalog_.validate_record(record);
     BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
+    checksum_upgrader_.observe_record(record);
     const std::uint64_t batch_number = log_.append_record(record);
     record.batch_number = batch_number;
     table_.set_abandonment(discarder_.decide_abandonment(record));
@@ -607,7 +628,9 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     if (record.type == RecordType::kRepairBlocks) collect_unlinked_rows(record.range);
     record.checksums = compute_block_checksums<decltype(record.checksums)>(data);
     for (const std::uint64_t offset : bad_blocks) {
-      record.checksums.at((offset - record.range.offset) / kBlockSize) = kErrorMarker;
+      const std::uint64_t position = offset - record.range.offset;
+      record.checksums.at(position / kBlockSize) =
+          decode_placeholder(data.as_string_view().substr(position, kBlockSize));
     }
 
     // This comes first because an extent belongs to the generation that allocates it.
@@ -770,6 +793,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   Checkpointer checkpointer_;
   BlockReader reader_;
   RowCollector collector_;
+  ChecksumUpgrader checksum_upgrader_{*this};
   Callback evict_replica_ = [] {};
   std::optional<PoolMember> pool_member_;
   Discarder discarder_;

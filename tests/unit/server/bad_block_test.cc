@@ -548,6 +548,7 @@ TEST_F(BadBlockTest, WithoutTheAuditAPromotedStandbyLosesTheBlock) {
   remirror_to(2);
   start_server(1);
   ASSERT_TRUE(wait_for_release(1));
+  servers[1].shard->get_node()->get_replicas().evict_candidate(kVolumeId);
   EXPECT_EQ(read_value(volume_, kFirstBlock), std::nullopt);
 }
 

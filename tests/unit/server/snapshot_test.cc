@@ -629,9 +629,7 @@ class Level3StrandedRevertTest : public StrandedRevertTest {
   Level3StrandedRevertTest() : StrandedRevertTest(FeatureLevel::kLevel3) {}
 };
 
-// A known issue. The target of a copy deletes the snapshot, and only a pair can repair the block.
-TEST_F(Level3StrandedRevertTest,
-       CopyToTheFormerMemberIsExpectedToLoseTheBlockOfTheDeletedSnapshot) {
+TEST_F(Level3StrandedRevertTest, CopyToTheFormerMemberKeepsTheBlockOfTheDeletedSnapshot) {
   crash_server(2);
   servers[1].controller_connection = nullptr;  // Of the crashed process.
   ASSERT_TRUE(world.run_until([&] { return servers[1].controller_connection != nullptr; }, 10s));
@@ -641,9 +639,7 @@ TEST_F(Level3StrandedRevertTest,
   *update.add_snapshot_plans() = plan;
   for (const std::size_t index : {0, 1}) send_update(index, update);
   remirror(0, 1);
-  const std::optional<char> value = read_value(volume_, kFirst);
-  ASSERT_EQ(value.value_or('a'), 'a');
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
+  EXPECT_EQ(read_value(volume_, kFirst), 'a');
 }
 
 TEST_F(StrandedRevertTest, MemberWithAnErrorMarkerTakesNoBlockFromBeforeTheRevert) {

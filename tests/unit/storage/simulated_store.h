@@ -10,6 +10,7 @@
 
 #include "common/check.h"
 #include "sim/sim_disk.h"
+#include "storage/engine/error_marker.h"
 #include "storage/store.h"
 
 namespace bulkhead::storage {
@@ -39,9 +40,11 @@ inline Tags extract_tags(std::uint64_t offset, const ReadResult& content) {
       tags[i] = kMixedBlock;
     }
   }
-  for (const std::uint64_t bad_offset : content.bad_blocks) {
-    Tag& tag = tags.at((bad_offset - offset) / kBlockSize);
-    tag = tag == 0 ? kBadBlock : kMixedBlock;
+  for (std::size_t i = 0; i < content.bad_blocks.size(); ++i) {
+    const std::uint64_t position = content.bad_blocks[i] - offset;
+    const bool is_placeholder = content.data.as_string_view().substr(position, kBlockSize) ==
+                                make_placeholder(content.lost_checksums.at(i)).as_string_view();
+    tags.at(position / kBlockSize) = is_placeholder ? kBadBlock : kMixedBlock;
   }
   return tags;
 }
