@@ -17,14 +17,16 @@ class CliError(RuntimeError):
 
 @dataclass(frozen=True)
 class Cli:
-    """Runs `bulkhead`, or `bulkhead-test` if there are `injected_bugs`."""
+    """Runs `program`, by default `bulkhead`, or `bulkhead-test` if there are `injected_bugs`."""
 
     config_path: Path | None = None
     injected_bugs: Sequence[str] = ()
+    program: Path | None = None
 
     @property
     def executable(self) -> Path:
-        return BINARY_DIRECTORY / ("bulkhead-test" if self.injected_bugs else "bulkhead")
+        name = "bulkhead-test" if self.injected_bugs else "bulkhead"
+        return self.program or BINARY_DIRECTORY / name
 
     @property
     def environment(self) -> dict[str, str]:

@@ -67,10 +67,11 @@ class Cluster:
 
     running_clusters: ClassVar[set["Cluster"]] = set()
 
-    def __init__(self, directory: Path, injected_bugs: Sequence[str] = (), **options: Any) -> None:
+    def __init__(self, directory: Path, injected_bugs: Sequence[str] = (),
+                 program: Path | None = None, **options: Any) -> None:
         self.directory = directory
         self.config_path = directory / "client.toml"
-        self.cli = Cli(self.config_path, injected_bugs)
+        self.cli = Cli(self.config_path, injected_bugs, program)
         self.options = options
         self.signal_lock = threading.RLock()
 

@@ -35,19 +35,22 @@ class FixtureVolume:
         self.content = bytearray(content)
         self.snapshots: dict[str, bytes] = {}
         self._cluster = cluster
-        self._handle = connect_nbd(cluster.attach_volume(name))
+        self.handle = connect_nbd(cluster.attach_volume(name))
         self._write_count = 0
 
-    def write_pattern(self, offset: int, size: int) -> None:
+    def generate_pattern(self, offset: int, size: int) -> bytes:
         """Every block of every write differs, and the archive still compresses."""
         self._write_count += 1
-        data = b"".join(f"{self.name} {self._write_count} {start}".encode().ljust(BLOCK_SIZE, b".")
+        return b"".join(f"{self.name} {self._write_count} {start}".encode().ljust(BLOCK_SIZE, b".")
                         for start in range(offset, offset + size, BLOCK_SIZE))[:size]
-        write_range(self._handle, data, offset)
+
+    def write_pattern(self, offset: int, size: int) -> None:
+        data = self.generate_pattern(offset, size)
+        write_range(self.handle, data, offset)
         self.content[offset:offset + size] = data
 
     def trim_range(self, offset: int, size: int) -> None:
-        self._handle.trim(size, offset)
+        self.handle.trim(size, offset)
         self.content[offset:offset + size] = bytes(size)
 
     def create_snapshot(self, name: str) -> None:
@@ -66,11 +69,11 @@ class FixtureVolume:
         self.disconnect()
         self._cluster.cli.run("volume", "detach", self.name)
         self._cluster.cli.run("volume", "revert", f"{self.name}@{name}")
-        self._handle = connect_nbd(self._cluster.attach_volume(self.name))
+        self.handle = connect_nbd(self._cluster.attach_volume(self.name))
         self.content = bytearray(self.snapshots[name])
 
     def disconnect(self) -> None:
-        self._handle.shutdown()
+        self.handle.shutdown()
 
 
 def populate_zone(cluster: Cluster) -> list[FixtureVolume]:
@@ -151,6 +154,21 @@ def list_data_directories(cluster: Cluster) -> dict[str, Path]:
             if process.role in ("server", "agent")}
 
 
+def capture_zone(cluster: Cluster, content_directory: Path) -> None:
+    """Kills the cluster, and moves its stored state to `content_directory`."""
+    save_etcd_snapshot(cluster.list_processes("etcd")[0], content_directory / "etcd.db")
+    cluster.kill_processes(*(process.name for process in cluster.list_processes() if process.pid))
+    for name, data_directory in list_data_directories(cluster).items():
+        data_directory.rename(content_directory / name)
+    if (cluster.directory / "pki/a.id").exists():
+        shutil.copy(cluster.directory / "pki/a.id", content_directory)
+
+
+def create_archive(archive_path: Path, content_directory: Path) -> None:
+    run_command("tar", "--create", "--xz", "--sparse", "--file", archive_path,
+                "--directory", content_directory, ".")
+
+
 def write_fixture(archive_path: Path, directory: Path) -> None:
     """The archive has no key or certificate. `directory` is for temporary files."""
     content_directory = directory / "content"
@@ -161,11 +179,7 @@ def write_fixture(archive_path: Path, directory: Path) -> None:
         # The kill precedes the checkpoint of these writes, so only the logs have them.
         for volume in volumes[1::2]:
             volume.write_pattern(3 * MIB - 4 * KIB, 12 * KIB)
-        save_etcd_snapshot(cluster.list_processes("etcd")[0], content_directory / "etcd.db")
-        cluster.kill_processes(*(process.name for process in cluster.list_processes()))
-        for name, data_directory in list_data_directories(cluster).items():
-            data_directory.rename(content_directory / name)
-        shutil.copy(cluster.directory / "pki/a.id", content_directory)
+        capture_zone(cluster, content_directory)
     (content_directory / "manifest.json").write_text(json.dumps({"budget": BUDGET, "volumes": {
         volume.name: {"id": volume.id, "size_bytes": len(volume.content),
                       "is_attached": volume.name != "detached",
@@ -173,26 +187,42 @@ def write_fixture(archive_path: Path, directory: Path) -> None:
                       "snapshots": {name: hashlib.sha256(content).hexdigest()
                                     for name, content in volume.snapshots.items()}}
         for volume in volumes}}))
-    run_command("tar", "--create", "--xz", "--sparse", "--file", archive_path,
-                "--directory", content_directory, ".")
+    create_archive(archive_path, content_directory)
 
 
-def install_fixture(archive_path: Path, cluster: Cluster, directory: Path) -> Any:
-    """Replaces the data of a stopped cluster that has CLUSTER_OPTIONS. Returns the manifest."""
+def extract_archive(archive_path: Path, directory: Path) -> Any:
+    """Returns the manifest."""
     run_command("tar", "--extract", "--no-same-owner", "--file", archive_path,
                 "--directory", directory)
+    return json.loads((directory / "manifest.json").read_text())
+
+
+def install_zone_identity(cluster: Cluster, directory: Path) -> None:
+    """The disks name their zone. A process without a configuration gets a new certificate."""
+    if (directory / "a.id").exists():
+        shutil.copy(directory / "a.id", cluster.directory / "pki")
+        for process in cluster.list_processes():
+            process.config_path.unlink()
+
+
+def install_data(cluster: Cluster, directory: Path) -> None:
+    """Replaces the data of a stopped cluster by that of the archive extracted in `directory`."""
     for member in cluster.list_processes("etcd"):
         restore_etcd_snapshot(member, directory / "etcd.db")
     for name, data_directory in list_data_directories(cluster).items():
         shutil.rmtree(data_directory)
+        if not (directory / name).exists():
+            continue  # The server gets a blank disk.
         shutil.move(directory / name, data_directory)
         (data_directory / "agent.origin").unlink(missing_ok=True)  # The agent's state has moved.
-    if (directory / "a.id").exists():
-        # The disks name their zone. A process without a configuration gets a new certificate.
-        shutil.copy(directory / "a.id", cluster.directory / "pki")
-        for process in cluster.list_processes():
-            process.config_path.unlink()
-    return json.loads((directory / "manifest.json").read_text())
+
+
+def install_fixture(archive_path: Path, cluster: Cluster, directory: Path) -> Any:
+    """Replaces the data of a stopped cluster that has CLUSTER_OPTIONS. Returns the manifest."""
+    manifest = extract_archive(archive_path, directory)
+    install_data(cluster, directory)
+    install_zone_identity(cluster, directory)
+    return manifest
 
 
 def main() -> None:
