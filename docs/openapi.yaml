@@ -372,7 +372,7 @@ paths:
               properties:
                 server: {type: string}
                 last_sequence: {type: integer, description: "The kept copy's, as listed"}
-                member_epoch: {type: integer, description: Needed if two of the server's copies have that `last_sequence`}
+                member_epoch: {type: integer, description: "As listed. A discard requires it, and a promotion does if two of the server's copies have that `last_sequence`"}
                 is_set_aside: {type: boolean, description: "As listed. Send it and `member_epoch` if the copy hides others, so that a retry selects none of those"}
                 segment: {type: integer, minimum: 0, default: 0}
       responses: {"200": *volume, default: *error}

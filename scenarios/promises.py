@@ -90,7 +90,7 @@ def discard_unproven_copies(run: Run) -> None:
             if copy["reason"] == "later_writes" and restarted_names - {copy["server"]}:
                 run.record_event(f"discard the kept copy of {volume_id} on {copy['server']}")
                 api.call("POST", f"/v1/volumes/{volume_id}/discard-copy",
-                         {key: copy[key] for key in ("server", "last_sequence")})
+                         {key: copy[key] for key in ("server", "member_epoch", "last_sequence")})
 
 
 def wait_for_no_surplus(run: Run) -> None:

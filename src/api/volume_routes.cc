@@ -264,12 +264,13 @@ Status list_kept_copies(const CallPointer& call) {
       });
 }
 
-Status read_copy_selector(const RoutedCall& call, pb::CopySelector& selector) {
+Status read_copy_selector(const RoutedCall& call, bool requires_epoch, pb::CopySelector& selector) {
   JsonReader body = JsonReader::parse(call.request.body);
   selector.set_server_name(body.get_string("server"));
   body.record_error(check_printable("server", selector.server_name(), kMaxHostLength));
   selector.set_last_sequence(body.get_count("last_sequence"));
-  selector.set_member_epoch(body.get_count("member_epoch", 0));
+  selector.set_member_epoch(requires_epoch ? body.get_count("member_epoch")
+                                           : body.get_count("member_epoch", 0));
   if (body.has_field("is_set_aside")) selector.set_is_set_aside(body.get_bool("is_set_aside"));
   selector.set_segment_index(body.get_count("segment", 0));
   return body.finish();
@@ -277,13 +278,15 @@ Status read_copy_selector(const RoutedCall& call, pb::CopySelector& selector) {
 
 Status promote_copy(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
-  BULKHEAD_RETURN_IF_ERROR(read_copy_selector(*call, *target.request.mutable_promote_copy()));
+  BULKHEAD_RETURN_IF_ERROR(
+      read_copy_selector(*call, /*requires_epoch=*/false, *target.request.mutable_promote_copy()));
   return send_volume_request(call, std::move(target), respond_with_volume);
 }
 
 Status discard_copy(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
-  BULKHEAD_RETURN_IF_ERROR(read_copy_selector(*call, *target.request.mutable_discard_copy()));
+  BULKHEAD_RETURN_IF_ERROR(
+      read_copy_selector(*call, /*requires_epoch=*/true, *target.request.mutable_discard_copy()));
   return send_volume_request(call, std::move(target), respond_with_empty_object);
 }
 

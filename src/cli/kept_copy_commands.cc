@@ -72,27 +72,13 @@ Result<json> select_copy(const CliSession& session, const json& document, bool p
                         : "");
 }
 
-json make_selector(const CliSession& session, const json& document, const json& copy) {
-  json selector{{"server", copy.at("server")},
-                {"segment", copy.value("segment", 0)},
-                {"last_sequence", copy.at("last_sequence")}};
-  const auto is_selected = [&](const json& other) {
-    return other.at("server") == copy.at("server") &&
-           other.value("segment", 0) == copy.value("segment", 0) &&
-           other.at("last_sequence") == copy.at("last_sequence");
-  };
-  // An API of 0.3.0, which lists no hidden_copy_count, rejects member_epoch.
-  const bool can_omit_epoch = !copy.contains("hidden_copy_count") &&
-                              std::ranges::count_if(document.at("kept_copies"), is_selected) == 1;
-  // A retry must not select another copy with the same last_sequence.
-  const bool has_set_aside_copies =
-      std::ranges::any_of(document.at("kept_copies"), [](const json& other) {
-        return is_set_aside(other) || other.value("hidden_copy_count", 0) > 0;
-      });
-  if ((session.arguments.has("--epoch") && !can_omit_epoch) || has_set_aside_copies)
-    selector["member_epoch"] = copy.at("member_epoch");
-  if (has_set_aside_copies) selector["is_set_aside"] = is_set_aside(copy);
-  return selector;
+// It is complete, so that a retry selects no other copy.
+json make_selector(const json& copy) {
+  return {{"server", copy.at("server")},
+          {"segment", copy.value("segment", 0)},
+          {"member_epoch", copy.at("member_epoch")},
+          {"last_sequence", copy.at("last_sequence")},
+          {"is_set_aside", is_set_aside(copy)}};
 }
 
 std::string describe_promotion_loss(const json& explanation, const json& copy) {
@@ -122,9 +108,8 @@ Status promote_copy(const CliSession& session) {
                       "can. If both are lost for good, repeat this with --accept-data-loss.",
                       loss);
   }
-  BULKHEAD_ASSIGN_OR_RETURN(volume,
-                            change_volume(session, explanation.at("volume"), "POST", "/promote",
-                                          make_selector(session, explanation, copy)));
+  BULKHEAD_ASSIGN_OR_RETURN(volume, change_volume(session, explanation.at("volume"), "POST",
+                                                  "/promote", make_selector(copy)));
   volume["lost_writes_after_sequence"] = copy.at("last_sequence");
   return print_result(session.arguments, volume,
                       fmt::format("Promoted the copy of {} on {}. The volume has lost {}.\nAttach "
@@ -132,25 +117,25 @@ Status promote_copy(const CliSession& session) {
                                   get_qualified_name(volume), format_field(copy, "server"), loss));
 }
 
-// A discard reveals the next copy that the server has set aside, which the same command line must
-// not select.
-Status check_set_aside_options(const Arguments& arguments, const json& copy) {
+// The server may list another copy when the same command line runs again, so that must name the
+// copy completely.
+Status check_discard_options(const Arguments& arguments, const json& copy) {
   if (arguments.has("--set-aside") && !is_set_aside(copy)) {
     return make_error(StatusCode::kNotFound,
                       "server {:?} has reported no kept copy of {} that is set aside and matches "
                       "the options\n`bulkhead volume explain` lists the copies.",
                       arguments.get_text("--from"), arguments.get_text("NAME"));
   }
-  if (!is_set_aside(copy) || !arguments.has("--accept-data-loss") ||
-      (arguments.has("--set-aside") && arguments.has("--epoch") &&
+  if (!arguments.has("--accept-data-loss") ||
+      (arguments.has("--set-aside") == is_set_aside(copy) && arguments.has("--epoch") &&
        arguments.has("--last-sequence"))) {
     return {};
   }
   return make_error(StatusCode::kFailedPrecondition,
-                    "server {:?} lists a copy of {} that it has set aside\nIf this command has "
-                    "run before, it is another copy: save it with `bulkhead volume export` "
-                    "first. To discard it, select it with {}.",
-                    arguments.get_text("--from"), arguments.get_text("NAME"),
+                    "the options do not identify one copy of {} on server {:?}\nIf this command "
+                    "has run before, the server now lists another copy: save it with `bulkhead "
+                    "volume export` first. To discard it, select it with {}.",
+                    arguments.get_text("NAME"), arguments.get_text("--from"),
                     format_discard_options(copy));
 }
 
@@ -159,7 +144,7 @@ Status discard_copy(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kRefuse));
   BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", target + "/kept-copies"}));
   BULKHEAD_ASSIGN_OR_RETURN(copy, select_copy(session, list, session.arguments.has("--set-aside")));
-  BULKHEAD_RETURN_IF_ERROR(check_set_aside_options(session.arguments, copy));
+  BULKHEAD_RETURN_IF_ERROR(check_discard_options(session.arguments, copy));
   if (!session.arguments.has("--accept-data-loss")) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the copy on {} {}\nIf `bulkhead volume export` with {}{} has saved it, or "
@@ -171,8 +156,7 @@ Status discard_copy(const CliSession& session) {
                       format_discard_options(copy));
   }
   BULKHEAD_RETURN_IF_ERROR(
-      session.api.call({"POST", target + "/discard-copy", make_selector(session, list, copy)})
-          .status());
+      session.api.call({"POST", target + "/discard-copy", make_selector(copy)}).status());
   return print_result(session.arguments, copy,
                       fmt::format("Discarded the copy on {}.", format_field(copy, "server")));
 }
@@ -186,21 +170,21 @@ CommandList list_kept_copy_commands() {
       make_tenant_parameter(),
       {"--from", kRequired, "SERVER", "The server that keeps the copy; see `volume explain`"},
       {"--segment", kOptional, "INDEX", "Required if the server keeps a copy of a later segment"},
-      {"--epoch", kOptional, "NUMBER", "Of the copy, if the server keeps several"},
-      {"--last-sequence", kOptional, "NUMBER", "Of the copy, if the server keeps several"},
+      {"--epoch", kOptional, "NUMBER", "Of the copy, as `volume explain` lists it"},
+      {"--last-sequence", kOptional, "NUMBER", "Of the copy, as `volume explain` lists it"},
       {"--accept-data-loss", kFlag, "", "Without it, only say what would be lost"}};
   std::vector<Parameter> discard_parameters = parameters;
-  discard_parameters.push_back({"--set-aside", kFlag, "",
-                                "Required for a set-aside copy, with --epoch and --last-sequence"});
+  discard_parameters.push_back({"--set-aside", kFlag, "", "Required for a copy that is set aside"});
   return {
       make_api_command(
           {"volume promote", "Continue a volume that has lost both replicas from a kept copy",
            "volume promote a/db --from a-server-2 --accept-data-loss", parameters},
           promote_copy),
-      make_api_command(
-          {"volume discard-copy", "Delete a copy that a former member has kept",
-           "volume discard-copy a/db --from a-server-2 --accept-data-loss", discard_parameters},
-          discard_copy),
+      make_api_command({"volume discard-copy", "Delete a copy that a former member has kept",
+                        "volume discard-copy a/db --from a-server-2 --epoch 3 --last-sequence 512 "
+                        "--accept-data-loss",
+                        discard_parameters},
+                       discard_copy),
   };
 }
 

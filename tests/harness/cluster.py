@@ -182,6 +182,13 @@ class Cluster:
 
         return wait_until(find_match, f"volume {name} is {health}", timeout_seconds)
 
+    def get_copy_options(self, volume: str, server: str) -> list[str]:
+        """Returns the options with which `volume discard-copy` selects the server's kept copy."""
+        advice = self.cli.run_failing("volume", "discard-copy", volume, "--from", server)
+        options = re.search(r"(--set-aside )?--epoch \d+ --last-sequence \d+", advice)
+        assert options, advice
+        return options[0].split()
+
     def force_removal(self, server: str, zone: str = "a") -> None:
         """Waits until the controller takes the server for down."""
         removal = ("server", "remove", server, "--zone", zone, "--force")

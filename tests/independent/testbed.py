@@ -240,8 +240,9 @@ class Testbed:
                 self.record.kept_copies.append(KeptCopy(
                     volume.id, copy["server"], copy["reason"], {name for name, _ in restarts},
                     any(copy["server"] in names for names in self.rolled_back_servers)))
-                options = ["--set-aside", "--epoch", str(copy["member_epoch"]), "--last-sequence",
-                           str(copy["last_sequence"])] if copy.get("is_set_aside") else []
+                options = ["--epoch", str(copy["member_epoch"]), "--last-sequence",
+                           str(copy["last_sequence"])]
+                options += ["--set-aside"] if copy.get("is_set_aside") else []
                 self.cluster.run_client("volume", "discard-copy", volume.id, "--from",
                                         copy["server"], "--accept-data-loss", *options,
                                         *self.make_segment_option(copy["segment"]))

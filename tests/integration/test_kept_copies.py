@@ -60,7 +60,9 @@ def test_last_copy_is_kept_promoted_and_outlives_the_old_members(start_cluster, 
     expected_copies = dict.fromkeys(members, "other_history")
     wait_until(lambda: list_kept_copies(cluster) == expected_copies, "the old members are kept")
     assert read_range(handle, 2 * BLOCK_SIZE) == OLD_BLOCK + NEW_BLOCK
-    cluster.cli.run("volume", "discard-copy", "a/db", "--from", members[0], "--accept-data-loss")
+    discard = ("volume", "discard-copy", "a/db", "--from", members[0], "--accept-data-loss")
+    assert "do not identify one copy" in cluster.cli.run_failing(*discard)
+    cluster.cli.run(*discard, *cluster.get_copy_options("a/db", members[0]))
     assert read_metrics(cluster, members[0])["server_provisioned_bytes"] == 0
 
 

@@ -149,7 +149,7 @@ def test_kept_copy_beside_a_member_on_another_shard_is_exported(start_cluster, t
 
     cluster.start_processes(target)
     discard = ("volume", "discard-copy", "a/db", "--from", target, "--accept-data-loss",
-               "--last-sequence")
+               "--epoch", copy["member_epoch"], "--last-sequence")
     assert cluster.cli.try_run(*discard, "1000").returncode != 0
     wait_until(lambda: cluster.cli.try_run(*discard, str(copy["last_sequence"])).returncode == 0,
                "the copy is discarded", 60)
@@ -195,12 +195,12 @@ def test_one_of_several_copies_on_a_server_must_be_selected(shared_cluster, tmp_
                 *command, "--last-sequence", 7)
             assert "no kept copy" in cli.run_failing(*command, "--epoch", 4)
             assert not selectors
-            cli.run(*command, "--epoch", 2)
-            assert selectors.pop() == {
-                "server": "s", "segment": 0, "member_epoch": 2, "last_sequence": 7}
-            # Like an API of 0.3.0, which rejects member_epoch, it lists no hidden_copy_count.
-            cli.run(*command, "--epoch", 5)
-            assert selectors.pop() == {"server": "s", "segment": 0, "last_sequence": 9}
+            cli.run(*command, "--epoch", 2, "--last-sequence", 7)
+            assert selectors.pop() == {"server": "s", "segment": 0, "member_epoch": 2,
+                                       "last_sequence": 7, "is_set_aside": False}
+        for options in (("--epoch", 5), ("--last-sequence", 9)):
+            assert "--epoch 5 --last-sequence 9" in cli.run_failing(*command, *options)
+        assert not selectors
 
         copies[:] = [{**copies[0], "segment": index, "hidden_copy_count": 1,
                       "is_set_aside": False} for index in (0, 1)]
@@ -209,7 +209,7 @@ def test_one_of_several_copies_on_a_server_must_be_selected(shared_cluster, tmp_
             command = ("volume", action, volume["id"], "--from", "s", "--accept-data-loss")
             assert "--segment 0 or --segment 1" in cli.run_failing(*command)
             assert not selectors
-            cli.run(*command, "--segment", 1)
+            cli.run(*command, "--segment", 1, "--epoch", 5, "--last-sequence", 9)
             assert selectors.pop() == {
                 "server": "s", "segment": 1, "member_epoch": 5, "last_sequence": 9,
                 "is_set_aside": False}
@@ -254,8 +254,9 @@ def test_kept_copy_without_space_beside_it_is_forecast_and_explained(start_clust
     wait_until(lambda: get_wait_reason() == "kept_copy", "the wait is explained", 60)
     for _ in repeat_for(5):
         assert get_wait_reason() != "retry_delay"
-    cluster.cli.run("volume", "discard-copy", "a/db", "--from", min(list_kept_copies(cluster)),
-                    "--accept-data-loss")
+    server = min(list_kept_copies(cluster))
+    cluster.cli.run("volume", "discard-copy", "a/db", "--from", server, "--accept-data-loss",
+                    *cluster.get_copy_options("a/db", server))
     assert poll_command(handle, cookie, 30)
 
 
@@ -286,7 +287,8 @@ def test_volume_with_a_kept_copy_is_not_purged_for_space(start_cluster):
     assert [volume["id"] for volume in cluster.cli.run("volume", "list-deleted")["volumes"]] == [
         volume_id]
     for server in servers:
-        cluster.cli.run("volume", "discard-copy", volume_id, "--from", server, "--accept-data-loss")
+        cluster.cli.run("volume", "discard-copy", volume_id, "--from", server, "--accept-data-loss",
+                        *cluster.get_copy_options(volume_id, server))
     for name in ("new", "newer"):
         cluster.create_volume(name, 24 * MIB)
     assert cluster.cli.run("volume", "list-deleted")["volumes"] == []

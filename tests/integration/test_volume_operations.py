@@ -155,7 +155,8 @@ def test_operator_promotes_the_last_surviving_copy(start_cluster: Callable[..., 
     assert f"--from {former_member}" in cluster.cli.run_text("volume", "explain", "a/db")
     selection = ("a/db", "--from", former_member)
     assert "may be its last copy" in cluster.cli.run_failing(
-        "volume", "discard-copy", *selection, "--accept-data-loss")
+        "volume", "discard-copy", *selection, "--accept-data-loss",
+        *cluster.get_copy_options("a/db", former_member))
     assert f"every write after sequence number {copies[0]['last_sequence']}" in (
         cluster.cli.run_failing("volume", "promote", *selection))
     assert cluster.get_volume("a/db")["health"] == "unavailable"
@@ -174,6 +175,7 @@ def test_operator_promotes_the_last_surviving_copy(start_cluster: Callable[..., 
                            for copy in explain_volume(cluster, "a/db")["kept_copies"]),
                "the former history's copy is listed")
     cluster.cli.run(
-        "volume", "discard-copy", "a/db", "--from", lost_members[0], "--accept-data-loss")
+        "volume", "discard-copy", "a/db", "--from", lost_members[0], "--accept-data-loss",
+        *cluster.get_copy_options("a/db", lost_members[0]))
     assert explain_volume(cluster, "a/db")["kept_copies"] == []
     assert read_range(handle, 12288) == b"k" * 4096 + bytes(4096) + b"n" * 4096

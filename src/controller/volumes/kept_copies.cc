@@ -197,6 +197,11 @@ Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
 Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::VolumeRecord* record,
                             const pb::CopySelector& selector) {
   BULKHEAD_ASSIGN_OR_RETURN(holder, find_holder(zone, id, selector));
+  // A copy of a later history can have the same last_sequence as one that was discarded.
+  if (holder->kept_copies.at(id).member_epoch() != selector.member_epoch()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "a discard needs the copy's member_epoch, as it is listed");
+  }
   const bool is_unavailable =
       record != nullptr && !record->is_deleted() &&
       describe_pair(zone, *record, ClientRole::kNone).health() == pb::Volume::UNAVAILABLE;

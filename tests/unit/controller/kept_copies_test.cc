@@ -366,5 +366,12 @@ TEST_F(KeptCopiesTest, StoppedServerIsNotRemovedWhileAVolumeIsUnavailable) {
   EXPECT_THAT(try_remove_server("server-3"), HasSubstr("last copy"));
 }
 
+TEST_F(KeptCopiesTest, DiscardWithoutTheEpochSelectsNoCopy) {
+  get_node(NodeId(3)).kept_copies[id_].set_member_epoch(4);
+  keep_copy(NodeId(3), id_, 7);
+  EXPECT_EQ(get_code(kDiscard), StatusCode::kInvalidArgument);
+  EXPECT_TRUE(get_node(NodeId(3)).kept_copies.contains(id_));
+}
+
 }  // namespace
 }  // namespace bulkhead
