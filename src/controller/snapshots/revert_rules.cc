@@ -49,7 +49,6 @@ Status start_revert(pb::VolumeRecord& volume, const pb::ControllerRequest& reque
   start_revert_attempt(volume, revert);
   pb::SnapshotCatalog& catalog = *volume.mutable_snapshots();
   catalog.set_pending_revert_fingerprint(compute_request_fingerprint(request));
-  // It stays so if a promotion withdraws the operation.
   catalog.set_last_revert_refusal(pb::SNAPSHOT_NOT_HELD);
   catalog.clear_reverted_fingerprint();
   if (!volume.has_layout()) return {};

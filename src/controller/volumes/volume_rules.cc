@@ -266,11 +266,11 @@ Status apply_undelete(pb::VolumeRecord& record, const pb::UndeleteVolume& undele
 }
 
 // The members that could confirm a pending operation are gone; apply_promotion() replaces them.
-// The other segments of a volume still have theirs. A fence completes with the promotion.
+// The other segments of a volume still have theirs. A fence completes with the promotion. A revert
+// stays, because its caller was promised it and the promoted copy may already have applied it.
 Status start_promotion(pb::VolumeRecord& record) {
   if (!record.has_layout()) {
     remove_operation(record, pb::VolumeOperation::kResize);
-    remove_operation(record, pb::VolumeOperation::kRevert);
     cancel_snapshot(record);
   }
   if (is_attached(record)) {

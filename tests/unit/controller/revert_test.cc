@@ -198,6 +198,19 @@ TEST_F(RevertTest, RecordedRevertWaitsForTheFetchThroughAChangeOfLeader) {
   expect_completion();
 }
 
+TEST_F(RevertTest, RecordedRevertOutlivesAPromotion) {
+  create_snapshotted_volume(1);
+  get_node(NodeId(3)).kept_copies[id_].set_volume_id(id_);
+  start_pending_revert();
+  for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).process.crash();
+  world_.run_for(5s);
+  force_removal(NodeId(2));
+  EXPECT_EQ(get_error_message(
+                "is_operator: true volume {name: 'v'} promote_copy {server_name: 'server-3'}"),
+            "");
+  EXPECT_THAT(get_error_message(kAttachAfterRevert), HasSubstr("is being reverted"));
+}
+
 TEST_F(RevertTest, RecordedRevertWaitsForSpaceThatAnotherSnapshotFrees) {
   create_snapshotted_volume(1);
   hold_snapshot(1, id_, "other", 2);
