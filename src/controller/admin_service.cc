@@ -38,14 +38,15 @@ Status require_second_feature_level(const ZoneState& zone) {
       "the request needs feature level 2: finish the zone's upgrade");
 }
 
-// Null unless the request succeeds only once its change would outlive a loss of etcd. A fence
-// completes no earlier than that.
+// Names the change, which succeeds only once it would outlive a loss of etcd. Null for the requests
+// that wait for a fence, which completes no earlier than that.
 const char* get_durable_action(const Request& request) {
   if (request.has_attach_volume()) return "attach";
   if (request.has_delete_volume()) return "deletion";
   // The members have stored only its operation, which a rebuild would find pending.
   if (request.update_volume().size_bytes() != 0) return "resize";
-  return request.has_undelete_volume() ? "undelete" : nullptr;
+  if (request.has_undelete_volume()) return "undelete";
+  return request.has_detach_volume() || request.has_promote_copy() ? nullptr : "change";
 }
 
 Status check_free_name(const ZoneState& zone, const std::string& tenant, const std::string& name) {

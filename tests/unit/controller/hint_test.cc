@@ -462,5 +462,21 @@ TEST_F(HintTest, ResizeOutlivesEtcdAndAMember) {
   EXPECT_EQ(get_volume("v").config().size_bytes(), 8192);
 }
 
+TEST_F(HintTest, ChangeOfAttributesOutlivesEtcdAndTheOnlyMemberThatStoredIt) {
+  cut_off_nodes({2});
+  call_for_volume(
+      "volume {name: 'v'} update_volume {name: 'w' is_protected: true limits {iops: 100}}");
+  lose_etcd_and_primary({2});
+  const pb::VolumeConfig config = get_volume("w").config();
+  EXPECT_TRUE(config.attributes().is_protected());
+  EXPECT_EQ(config.limits().iops(), 100);
+}
+
+TEST_F(HintTest, ChangeOfAttributesIsPendingWhileBothMembersMayRun) {
+  cut_off_nodes({1, 2});
+  const Status status = call("volume {name: 'v'} update_volume {is_protected: true}").status();
+  EXPECT_THAT(get_message(status), testing::HasSubstr("could be lost with etcd"));
+}
+
 }  // namespace
 }  // namespace bulkhead
