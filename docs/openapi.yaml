@@ -1224,7 +1224,7 @@ components:
         content_id: {type: string, description: "Random. With `snapshot_id`, it identifies the content"}
         size_bytes: *count
         health: {enum: [healthy, degraded, unavailable, pending], description: "Whether two, one or no members hold it"}
-        created_at: {type: string, format: date-time}
+        created_at: {type: string, format: date-time, description: "The present time while it is unknown, as for a pending snapshot"}
     VolumePage:
       type: object
       additionalProperties: false

@@ -1,6 +1,7 @@
 #include "api/volume_request.h"
 
 #include "common/names.h"
+#include "protocol/pending_snapshot.h"
 
 namespace bulkhead {
 
@@ -27,7 +28,9 @@ Result<VolumeRequest> make_volume_request(const RoutedCall& call) {
 Result<pb::SnapshotList::Snapshot> find_created_snapshot(const pb::SnapshotList& list,
                                                          const std::string& name) {
   for (const pb::SnapshotList::Snapshot& snapshot : list.snapshots()) {
-    if (snapshot.label().name() == name && snapshot.cut_id() != 0) return snapshot;
+    if (snapshot.label().name() != name) continue;
+    if (snapshot.cut_id() == 0) return make_pending_snapshot_error(name);
+    return snapshot;
   }
   return make_error(StatusCode::kNotFound, "the volume has no snapshot {}", name);
 }

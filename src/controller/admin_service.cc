@@ -258,7 +258,7 @@ void AdminService::reply_with_snapshots(const AdminCallPointer& call) {
   if (Status status = check_snapshot_catalog(zone_, **record); !status.ok())
     return call->send_reply(status);
   pb::ControllerReply reply;
-  *reply.mutable_snapshot_list() = list_snapshots(zone_, **record);
+  *reply.mutable_snapshot_list() = list_snapshots(zone_, **record, runtime_.get_wall_time());
   *reply.mutable_snapshot_list()->mutable_config() =
       describe_volume(zone_, **record, ClientRole::kNone).config();
   if ((*record)->has_layout() && call->get_request().has_list_snapshots()) {

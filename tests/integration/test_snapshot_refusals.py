@@ -131,3 +131,19 @@ def test_drain_keeps_the_snapshot_of_a_clone_healthy(start_cluster):
     api.call("DELETE", f"{VOLUMES}/filler?purge=true")
     wait_until(has_moved, "the clone has moved", 60)
     wait_until(lambda: get_snapshot_health() == "healthy", "the snapshot is healthy", 30)
+
+
+def test_pending_snapshot_is_the_newest_and_is_not_called_missing(cluster, tmp_path):
+    cluster.set_budget("0")  # The mirror stays a member.
+    volume = cluster.create_volume("db", MIB)
+    earlier = cluster.cli.run("snapshot", "create", "a/db@earlier")
+    cluster.stop_processes(volume["mirror"])
+    assert "is recorded" in cluster.cli.run_failing(
+        "snapshot", "create", "a/db@later", "--retries", 0)
+    later = cluster.cli.run("snapshot", "list", "a/db")["snapshots"][-1]
+    assert (later["name"], later["health"]) == ("later", "pending")
+    assert later["created_at"] >= earlier["created_at"]
+    for command in (("backup", "create", "a/db@later", "--to", f"file://{tmp_path}"),
+                    ("volume", "revert", "a/db@later"),
+                    ("volume", "create", "clone", "--from-snapshot", "a/db@later")):
+        assert "snapshot later is pending" in cluster.cli.run_failing(*command)

@@ -7,6 +7,7 @@
 #include "controller/snapshots/snapshot_summary.h"
 #include "controller/volumes/segment_rules.h"
 #include "controller/volumes/volume_rules.h"
+#include "protocol/pending_snapshot.h"
 #include "protocol/volume_operation.h"
 #include "security/crypto.h"
 
@@ -286,6 +287,7 @@ const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record,
 }
 
 Status make_missing_snapshot_error(const pb::VolumeRecord& record, const std::string& name) {
+  if (record.snapshots().pending_label().name() == name) return make_pending_snapshot_error(name);
   return make_error(StatusCode::kNotFound, "volume {} has no snapshot {}", record.name(), name);
 }
 
@@ -364,7 +366,8 @@ pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,
   return plan;
 }
 
-pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record) {
+pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record,
+                                WallTime now) {
   pb::SnapshotList list;
   const auto& entries = record.snapshots().entries();
   const std::vector<std::uint32_t> copy_counts = count_copies_of_entries(
@@ -380,6 +383,11 @@ pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& r
     pb::SnapshotList::Snapshot& snapshot = *list.add_snapshots();
     snapshot.set_snapshot_id(id);
     *snapshot.mutable_label() = record.snapshots().pending_label();
+  }
+  // A pending or recovered snapshot has no time yet. Retention by age must not take it for old.
+  for (pb::SnapshotList::Snapshot& snapshot : *list.mutable_snapshots()) {
+    if (snapshot.label().created_unix_seconds() == 0)
+      snapshot.mutable_label()->set_created_unix_seconds(std::chrono::system_clock::to_time_t(now));
   }
   return list;
 }

@@ -47,7 +47,8 @@ bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table
 
 pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,
                                 const pb::SnapshotReport& report);
-pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record);
+pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record,
+                                WallTime now);
 // Only the pair's id, epoch and members.
 pb::VolumeConfig describe_members(const ZoneState& zone, const pb::VolumeRecord& pair);
 // Tells a snapshot's reader the members, and nothing else of the volume.
