@@ -249,6 +249,7 @@ Result<std::vector<CloneSource>> AdminService::list_clone_sources(const Request&
   *lookup.mutable_volume() = request.create_volume().source_volume();
   BULKHEAD_ASSIGN_OR_RETURN(source, find_volume(lookup));
   BULKHEAD_RETURN_IF_ERROR(check_snapshot_catalog(zone_, *source));
+  BULKHEAD_RETURN_IF_ERROR(inherit_limit_ceilings(*source, request, record));
   return plan_clone(zone_.volumes, *source, request.create_volume(), record);
 }
 

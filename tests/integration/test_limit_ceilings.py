@@ -41,3 +41,17 @@ def test_quota_bounds_limits_unless_an_operator_sets_them(shared_cluster: Cluste
 
     set_limits(operator, volume, iops=500)
     assert set_limits(tenant, volume, iops=400) == {"iops": 400, "bytes_per_second": MIB}
+
+
+def test_clone_inherits_a_lowered_ceiling_but_not_a_raised_one(shared_cluster: Cluster) -> None:
+    operator = Api.load(shared_cluster.config_path)
+    token = shared_cluster.cli.run("token", "issue", "cloning", "--max-bandwidth=1MiB/s")["token"]
+    tenant = Api(operator.address, operator.ca_path, token)
+    volume = tenant.call("POST", VOLUMES_PATH, {"name": "v", "size_bytes": MIB})
+    set_limits(operator, volume, iops=100, bytes_per_second=2 * MIB)
+    tenant.call("POST", f"/v1/volumes/{volume['id']}/snapshots", {"name": "s"})
+    request = {"name": "clone", "size_bytes": MIB,
+               "source": {"volume": volume["id"], "snapshot": "s"}}
+    assert tenant.send("POST", VOLUMES_PATH, request | {"limits": {"iops": 101}}).status == 403
+    clone = tenant.call("POST", VOLUMES_PATH, request)
+    assert clone["limits"] == set_limits(tenant, clone) == {"iops": 100, "bytes_per_second": MIB}

@@ -475,6 +475,21 @@ Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request,
   return record;
 }
 
+// A ceiling that an operator has raised above the quota is for that one volume.
+Status inherit_limit_ceilings(const pb::VolumeRecord& source, const pb::ControllerRequest& request,
+                              pb::VolumeRecord& clone) {
+  if (request.is_operator() || !source.has_limit_ceilings()) return {};
+  const auto keep_if_lower = [](std::uint64_t ceiling, std::uint64_t quota_ceiling) {
+    return quota_ceiling == 0 || ceiling <= quota_ceiling ? ceiling : 0;
+  };
+  const pb::IoLimits& quota = request.quota().limit_ceilings();
+  pb::IoLimits& ceilings = *clone.mutable_limit_ceilings();
+  ceilings.set_iops(keep_if_lower(source.limit_ceilings().iops(), quota.iops()));
+  ceilings.set_bytes_per_second(
+      keep_if_lower(source.limit_ceilings().bytes_per_second(), quota.bytes_per_second()));
+  return set_limits(clone, request, request.create_volume().limits());
+}
+
 Status check_default_layout(const pb::DefaultLayout& layout) {
   if (layout.segment_size_bytes() == 0 && layout.threshold_bytes() == 0) return {};
   return check_size("segment_size_bytes", layout.segment_size_bytes());

@@ -26,6 +26,9 @@ Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request,
 // For a new volume. A `segment_size` of 0 leaves it one pair.
 Status set_segment_size(pb::VolumeRecord& record, std::uint64_t volume_size,
                         std::uint64_t segment_size);
+// Holds a tenant's clone to the ceilings that an operator has lowered for its source.
+Status inherit_limit_ceilings(const pb::VolumeRecord& source, const pb::ControllerRequest& request,
+                              pb::VolumeRecord& clone);
 Status check_default_layout(const pb::DefaultLayout& layout);
 // Succeeds if `request` repeats the create of `existing`.
 Status check_repeated_create(const pb::VolumeRecord& existing,
