@@ -26,23 +26,18 @@ std::string encode_record(const pb::ReplicaRecord& record, std::uint64_t stored_
     return encode_record(unsealed, stored_size);
   }
   std::string bytes = record.SerializeAsString();
-  // An undersized replica may be smaller than its config says.
-  constexpr std::size_t kLimit = get_replica_metadata_limit(kBlockSize);
-  if (bytes.size() > kLimit && record.config().attributes().has_labels()) {
-    pb::ReplicaRecord unlabeled = record;
-    unlabeled.mutable_config()->mutable_attributes()->clear_labels();
-    return encode_record(unlabeled, stored_size);
+  // A replica may be smaller than its config says, or may shrink to that size.
+  const std::size_t limit =
+      get_replica_metadata_limit(std::min(stored_size, record.config().size_bytes()));
+  const bool has_labels = record.config().attributes().has_labels();
+  if (bytes.size() > limit && (has_labels || record.config().has_snapshot_summary())) {
+    pb::ReplicaRecord reduced = record;
+    has_labels ? reduced.mutable_config()->mutable_attributes()->clear_labels()
+               : reduced.mutable_config()->clear_snapshot_summary();
+    return encode_record(reduced, stored_size);
   }
-  if (bytes.size() > kLimit && record.config().has_snapshot_summary()) {
-    // A replica that is larger than its config says may shrink to that size.
-    const std::uint64_t size = std::min(stored_size, record.config().size_bytes());
-    if (bytes.size() <= get_replica_metadata_limit(size)) return bytes;
-    pb::ReplicaRecord unsummarized = record;
-    unsummarized.mutable_config()->clear_snapshot_summary();
-    return encode_record(unsummarized);
-  }
-  BULKHEAD_CHECK(bytes.size() <= kLimit, "pair {:016x}: the record has {} bytes; the limit is {}",
-                 record.config().volume_id(), bytes.size(), kLimit);
+  BULKHEAD_CHECK(bytes.size() <= limit, "pair {:016x}: the record has {} bytes; the limit is {}",
+                 record.config().volume_id(), bytes.size(), limit);
   return bytes;
 }
 

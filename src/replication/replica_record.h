@@ -18,9 +18,10 @@ inline constexpr std::size_t kMaxConfigSize = 3250;
 // stored.
 Status check_config_size(const pb::VolumeConfig& config);
 
-// Omits the labels, and then the snapshot summary, if they do not fit. Aborts if the record still
+// For a replica that has `stored_size` bytes in the store. The controller admits only configs that
+// fit; see config_limits.h. A replica that lacks its size, or a config that an earlier release has
+// admitted, may have to omit the labels, and then the snapshot summary. Aborts if the record still
 // exceeds the store's limit, which could otherwise overflow the manifest.
-// The summary may use the larger limit of a replica that has `stored_size` bytes in the store.
 std::string encode_record(const pb::ReplicaRecord& record, std::uint64_t stored_size = 0);
 
 // Whether the encoded record is of a cached copy, a standby or an unfinished copy, which its node

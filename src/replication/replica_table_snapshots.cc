@@ -141,7 +141,7 @@ Status ReplicaTable::create_stored_replica(pb::ReplicaRecord& record) {
     if (const std::optional<ImageId> origin = snapshots_.find_cut(config.origin().cut_id())) {
       // A cut during a resize includes the reservation.
       const std::uint64_t size = std::max(config.size_bytes(), store_.find_snapshot(*origin)->size);
-      Status status = store_.clone_replica(*origin, id, size, encode_record(record));
+      Status status = store_.clone_replica(*origin, id, size, encode_record(record, size));
       if (status.ok() || store_.get_free_bytes() < round_up(size, kChunkSize)) return status;
     }
     spdlog::warn("volume {}: this node cannot clone cut {:016x}, so its replica starts as stale",
@@ -149,7 +149,7 @@ Status ReplicaTable::create_stored_replica(pb::ReplicaRecord& record) {
     record.set_is_stale(true);
     record.set_is_partial(true);
   }
-  return store_.create_replica(id, config.size_bytes(), encode_record(record));
+  return store_.create_replica(id, config.size_bytes(), encode_record(record, config.size_bytes()));
 }
 
 // A copy overwrites only the head, so it need neither wait for a fetch of the snapshots, nor leave

@@ -39,7 +39,8 @@ constexpr std::size_t get_uncommitted_write_limit(std::uint64_t replica_size) {
   return replica_size <= kChunkSize ? 128 : 1024;
 }
 constexpr std::size_t get_replica_metadata_limit(std::uint64_t replica_size) {
-  return replica_size <= kChunkSize ? 5200 : 7000;
+  if (replica_size <= kChunkSize) return 5200;
+  return replica_size <= 2 * kChunkSize ? 7000 : 8900;
 }
 
 // A primary splits longer trims, because a member may apply a whole window of them in one turn.

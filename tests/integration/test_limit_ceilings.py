@@ -51,7 +51,7 @@ def test_clone_inherits_a_lowered_ceiling_but_not_a_raised_one(shared_cluster: C
     set_limits(operator, volume, iops=100, bytes_per_second=2 * MIB)
     tenant.call("POST", f"/v1/volumes/{volume['id']}/snapshots", {"name": "s"})
     request = {"name": "clone", "size_bytes": MIB,
-               "source": {"volume": volume["id"], "snapshot": "s"}}
+               "source": {"volume_id": volume["id"], "snapshot": "s"}}
     assert tenant.send("POST", VOLUMES_PATH, request | {"limits": {"iops": 101}}).status == 403
     clone = tenant.call("POST", VOLUMES_PATH, request)
     assert clone["limits"] == set_limits(tenant, clone) == {"iops": 100, "bytes_per_second": MIB}

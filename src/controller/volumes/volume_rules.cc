@@ -10,6 +10,7 @@
 #include "controller/snapshots/segment_snapshot_rules.h"
 #include "controller/snapshots/snapshot_rules.h"
 #include "controller/state/fingerprint.h"
+#include "controller/volumes/description_limit.h"
 #include "controller/volumes/migration_rules.h"
 #include "controller/volumes/promotion_rules.h"
 #include "controller/volumes/restore_rules.h"
@@ -472,6 +473,7 @@ Result<pb::VolumeRecord> plan_create(const pb::ControllerRequest& request,
     record.mutable_attributes()->set_restoring_from(create.restoring_from());
   BULKHEAD_RETURN_IF_ERROR(set_layout(record, create, default_layout));
   BULKHEAD_RETURN_IF_ERROR(set_limits(record, request, create.limits()));
+  BULKHEAD_RETURN_IF_ERROR(check_description_limit({}, record));
   return record;
 }
 
@@ -545,6 +547,9 @@ Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& curr
   pb::VolumeRecord record = current;
   record.set_change_count(current.change_count() + 1);
   BULKHEAD_RETURN_IF_ERROR(apply_request(record, request, new_secret));
+  // A deletion frees a snapshot's data, and is never refused.
+  if (request.change_snapshot().action() != pb::ChangeSnapshot::DELETE)
+    BULKHEAD_RETURN_IF_ERROR(check_description_limit(current, record));
   remember_request(record, request);
   if (!request.idempotency_key().empty() &&
       (record.is_deleted() || record.name() != current.name())) {

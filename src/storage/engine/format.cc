@@ -23,6 +23,9 @@ constexpr std::uint64_t kMaxReplicaCount = 65536;
 // Upper bounds on a replica's entry in a manifest: for each of its chunks, and for any size.
 constexpr std::uint64_t kManifestBytesPerChunk = 5 * kKiB + 512;
 constexpr std::uint64_t kManifestBytesPerReplica = 17 * kKiB;
+// From this size, a count of blocks takes five bytes.
+constexpr std::uint64_t kHugeReplicaSize = 8 * kTiB;
+constexpr std::uint64_t kManifestBytesPerHugeReplica = 19 * kKiB;
 
 // An upper bound on the node's metadata and the three arrays.
 constexpr std::uint64_t compute_fixed_manifest_size(std::uint64_t capacity) {
@@ -109,7 +112,8 @@ std::uint64_t Geometry::get_catalog_size() const {
 
 std::uint64_t Geometry::compute_replica_entry_size(std::uint64_t replica_size) {
   static_assert(get_provisioned_size(kMaxVolumeSize, false) / kChunkSize * kManifestBytesPerChunk >=
-                kManifestBytesPerReplica);
+                kManifestBytesPerHugeReplica);
+  if (replica_size >= kHugeReplicaSize) return kManifestBytesPerHugeReplica;
   return std::min(divide_rounding_up(replica_size, kChunkSize) * kManifestBytesPerChunk,
                   kManifestBytesPerReplica);
 }

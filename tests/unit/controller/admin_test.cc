@@ -309,5 +309,22 @@ TEST_F(AdminTest, UnknownFormatVersionIsNotServed) {
   EXPECT_EQ(get_code(kCreate), StatusCode::kDeadlineExceeded);
 }
 
+TEST_F(AdminTest, LabelsThatTheReplicasCannotStoreAreRefused) {
+  std::string labels;
+  for (int index = 10; index < 26; ++index) {
+    labels += fmt::format("entries {{key: '{}{}' value: '{}'}} ", std::string(61, 'k'), index,
+                          std::string(128, 'v'));
+  }
+  const auto create = [&](std::uint64_t size) {
+    return get_code(
+        fmt::format("create_volume {{name: 'w' size_bytes: {} labels {{{}}}}}", size, labels));
+  };
+  EXPECT_EQ(create(256 * kKiB), StatusCode::kOutOfRange);
+  EXPECT_EQ(create(kMiB), StatusCode::kOk);
+  call_for_volume(kCreate);
+  EXPECT_EQ(get_code(fmt::format("volume {{name: 'v'}} update_volume {{labels {{{}}}}}", labels)),
+            StatusCode::kOutOfRange);
+}
+
 }  // namespace
 }  // namespace bulkhead

@@ -1,12 +1,12 @@
 #include "replication/replica_record.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
 #include <memory>
 
 #include "common/names.h"
+#include "protocol/config_limits.h"
 #include "replication/pair_history.h"
 #include "replication/watermarks.h"
 
@@ -184,20 +184,24 @@ TEST(ReplicaRecordTest, SummaryUsesTheLimitOfAReplicaOfSeveralChunks) {
   EXPECT_FALSE(is_summary_encoded(make_record_with_the_most_snapshots(kChunkSize), kMiB));
 }
 
-// A known issue.
-TEST(ReplicaRecordTest, LargestRecordOfOneChunkIsExpectedToLackTheSummary) {
-  const bool has_summary =
-      is_summary_encoded(make_record_with_the_most_snapshots(kChunkSize), kChunkSize);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_summary), "has_summary");
-}
-
-// A known issue: a catalog lists each deletion of a snapshot that a rebuild found in no summary.
-TEST(ReplicaRecordTest, LargestRecordWithHundredsOfDeletedIdsIsExpectedToLackTheSummary) {
-  pb::ReplicaRecord record = make_record_with_the_most_snapshots(kMiB);
-  for (std::size_t index = 0; index < kMaxSnapshotCount; ++index)
-    record.mutable_config()->mutable_snapshot_summary()->add_deleted_ids((99U << 20U) + index);
-  const bool has_summary = is_summary_encoded(record, kMiB);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_summary), "has_summary");
+// Every field that the tenant does not choose has its maximal size.
+TEST(ReplicaRecordTest, LargestRecordThatTheControllerAdmitsIsStoredWhole) {
+  for (const std::uint64_t size : {kBlockSize, 2 * kChunkSize, 3 * kChunkSize, kMaxVolumeSize}) {
+    pb::ReplicaRecord record;
+    fill_message(record);
+    record.clear_markers();
+    pb::VolumeConfig& config = *record.mutable_config();
+    config.set_size_bytes(size);
+    config.set_tenant("t");
+    if (size <= 2 * kChunkSize) config.mutable_attributes()->mutable_labels()->clear_entries();
+    pb::SnapshotSummary& summary = *config.mutable_snapshot_summary();
+    summary.Clear();
+    while (count_description_bytes(config, summary) <
+           get_replica_metadata_limit(size) - kMaxUndescribedRecordSize) {
+      summary.add_deleted_ids(1);
+    }
+    EXPECT_EQ(encode_record(record, size).size(), record.ByteSizeLong()) << size;
+  }
 }
 
 TEST(ReplicaRecordTest, OversizedRecordAborts) {

@@ -253,7 +253,7 @@ TEST_F(StoreTest, SurvivesTheLossOfOneSuperblockCopy) {
 }
 
 TEST(StoreLimitTest, CheckpointsTheLargestPossibleCatalog) {
-  for (const std::uint64_t size : {kChunkSize, 2 * kChunkSize, 4 * kChunkSize}) {
+  for (const std::uint64_t size : {kChunkSize, 2 * kChunkSize, 3 * kChunkSize, 4 * kChunkSize}) {
     SimulatedStore store(kCapacity);
     ASSERT_TRUE(store.open().ok());
     const std::string metadata(get_replica_metadata_limit(size), 'm');
