@@ -145,5 +145,5 @@ def test_pending_snapshot_is_the_newest_and_is_not_called_missing(cluster, tmp_p
     assert later["created_at"] >= earlier["created_at"]
     for command in (("backup", "create", "a/db@later", "--to", f"file://{tmp_path}"),
                     ("volume", "revert", "a/db@later"),
-                    ("volume", "create", "clone", "--from-snapshot", "a/db@later")):
+                    ("volume", "create", "clone", "--zone", "a", "--from-snapshot", "a/db@later")):
         assert "snapshot later is pending" in cluster.cli.run_failing(*command)

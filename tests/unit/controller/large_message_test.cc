@@ -23,7 +23,7 @@ class LargeMessageTest : public ZoneTest {
     for (std::size_t index = 0; index < kVolumeCount; ++index) {
       replies.push_back(
           start_call(fmt::format("create_volume {{name: 'v{}' size_bytes: {} labels {{{}}}}}",
-                                 index, kBlockSize, labels)));
+                                 index, kMiB, labels)));
       if (replies.size() < 500) continue;
       for (const PendingReply& reply : std::exchange(replies, {}))
         EXPECT_TRUE(wait_for_reply(reply).ok());
