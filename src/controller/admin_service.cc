@@ -547,6 +547,12 @@ void AdminService::wait_for_operation(const AdminCallPointer& call, VolumeId id,
                                });
 }
 
+void AdminService::reply_after_fences(const AdminCallPointer& call) {
+  operations_.wait_for_fences(get_wait_timeout(*call), [this, call](const Status& status) {
+    status.ok() ? reply_after_confirmation(call, pb::ControllerReply()) : call->send_reply(status);
+  });
+}
+
 void AdminService::locate_volume(const AdminCallPointer& call) {
   const Request& request = call->get_request();
   const pb::VolumeRecord* record = zone_.volumes.find(VolumeId(request.volume().volume_id()));

@@ -24,6 +24,9 @@ class AdminService {
                ConfigManager& configs);
 
   void handle_call(const AdminCallPointer& call);
+  // Completes a decision about a rebuild. Servers store a detach while it is pending, so a rebuilt
+  // record names the fenced host again until the members have confirmed the fence once more.
+  void reply_after_fences(const AdminCallPointer& call);
 
  private:
   // What a tenant's unfinished creates and resizes will add.

@@ -53,11 +53,7 @@ void LeaderTerm::control_rebuild(const AdminCallPointer& call) {
   const pb::ControlRebuild& request = call->get_request().control_rebuild();
   const Result<bool> needs_rebuild = plan_rebuild(zone_, request);
   if (!needs_rebuild.ok()) return call->send_reply(needs_rebuild.status());
-  if (!*needs_rebuild) {
-    return election_.confirm_leadership([call](bool is_confirmed) {
-      if (is_confirmed) call->send_reply(pb::ControllerReply());
-    });
-  }
+  if (!*needs_rebuild) return admin_->reply_after_fences(call);
   request_rebuild(kRequestedRebuild + request.SerializeAsString(), [call, &request] {
     if (request.action() != pb::ControlRebuild::START) {
       return call->send_reply(make_rebuilding_error());

@@ -56,6 +56,29 @@ void OperationReconciler::wait_for_operation(VolumeId id, Kind kind, Duration ti
   reconcile_volume(id);
 }
 
+void OperationReconciler::wait_for_fences(Duration timeout, Completion completion) {
+  const auto outcome = std::make_shared<Status>();
+  CompletionCounter counter(
+      [outcome, completion = std::move(completion)]() mutable { completion(*outcome); });
+  const auto is_unreported = [this](NodeId id) {
+    return zone_.nodes.get_node(id).liveness == Liveness::kUnknown;
+  };
+  // A copy, because a wait may complete an operation.
+  for (const VolumeId id : absl::btree_set<VolumeId>(zone_.volumes.get_operation_ids())) {
+    const pb::VolumeRecord& record = *zone_.volumes.find(id);
+    if (record.is_unconfirmed() || find_operation(record, Operation::kFence) == nullptr) continue;
+    wait_for_operation(
+        id, Operation::kFence, timeout,
+        [=, member_ids = list_member_ids(record),
+         count_down = counter.add_callback()](const Status& status) mutable {
+          if (!status.ok() && std::ranges::any_of(member_ids, is_unreported))
+            *outcome = absl::UnavailableError("the zone's servers are registering again: retry");
+          count_down();
+        });
+  }
+  counter.finish();
+}
+
 // Retries the operations that a member's absence or a change of leader has interrupted.
 void OperationReconciler::scan_operations() {
   scan_timer_.start(kOperationScanInterval, [this] { scan_operations(); });

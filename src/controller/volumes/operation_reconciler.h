@@ -25,6 +25,9 @@ class OperationReconciler {
   // is an error if the operation was rolled back. Its reason is OPERATION_PENDING if `timeout` has
   // passed or a needed member is down; the operation then stays in the record.
   void wait_for_operation(VolumeId id, Kind kind, Duration timeout, Completion completion);
+  // Calls back once each fence that is pending now has completed, is blocked, or has had `timeout`.
+  // The status is an error if one still waits for a member that has not reported in this term.
+  void wait_for_fences(Duration timeout, Completion completion);
   // Call after committing a record that starts, replaces or cancels an operation.
   void reconcile_volume(VolumeId id);
 

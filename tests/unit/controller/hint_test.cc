@@ -478,5 +478,27 @@ TEST_F(HintTest, ChangeOfAttributesIsPendingWhileBothMembersMayRun) {
   EXPECT_THAT(get_message(status), testing::HasSubstr("could be lost with etcd"));
 }
 
+// The latest config that any server has stored has the detach as pending.
+TEST_F(HintTest, AcceptedRebuildDoesNotNameAFencedHost) {
+  call_for_volume(kAttach);
+  stop_node(NodeId(2));
+  call_for_volume(kFence);
+  pb::VolumeConfig hint;
+  for (const FakeNode& node : nodes_) {
+    if (node.hints.contains(id_)) hint = node.hints.at(id_);
+  }
+  ASSERT_EQ(hint.operations_size(), 1);
+  roll_back_etcd({{kRebuildKey, ""}});
+  get_node(NodeId(1)).configs[id_] = hint;
+  get_node(NodeId(1)).is_restart = true;
+  world_.run_for(3s);
+  resume_nodes({2});
+  world_.run_for(15s);
+
+  for (FakeNode& node : nodes_) node.flush_time = 200ms;
+  wait_until([&] { return call("is_operator: true control_rebuild {action: ACCEPT}").ok(); });
+  EXPECT_FALSE(get_volume("v").is_attached());
+}
+
 }  // namespace
 }  // namespace bulkhead
