@@ -141,7 +141,7 @@ def test_pending_snapshot_is_the_newest_and_is_not_called_missing(cluster, tmp_p
     assert "is recorded" in cluster.cli.run_failing(
         "snapshot", "create", "a/db@later", "--retries", 0)
     later = cluster.cli.run("snapshot", "list", "a/db")["snapshots"][-1]
-    assert (later["name"], later["health"]) == ("later", "pending")
+    assert (later["name"], later["health"], later["size_bytes"]) == ("later", "pending", MIB)
     assert later["created_at"] >= earlier["created_at"]
     for command in (("backup", "create", "a/db@later", "--to", f"file://{tmp_path}"),
                     ("volume", "revert", "a/db@later"),

@@ -383,6 +383,7 @@ pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& r
     pb::SnapshotList::Snapshot& snapshot = *list.add_snapshots();
     snapshot.set_snapshot_id(id);
     *snapshot.mutable_label() = record.snapshots().pending_label();
+    snapshot.mutable_label()->set_volume_size_bytes(get_volume_size(record));
   }
   // A pending or recovered snapshot has no time yet. Retention by age must not take it for old.
   for (pb::SnapshotList::Snapshot& snapshot : *list.mutable_snapshots()) {

@@ -21,9 +21,8 @@ class LargeMessageTest : public ZoneTest {
       labels += fmt::format("entries {{key: '{:063}' value: '{:0128}'}}", index, 0);
     std::vector<PendingReply> replies;
     for (std::size_t index = 0; index < kVolumeCount; ++index) {
-      replies.push_back(
-          start_call(fmt::format("create_volume {{name: 'v{}' size_bytes: {} labels {{{}}}}}",
-                                 index, kMiB, labels)));
+      replies.push_back(start_call(fmt::format(
+          "create_volume {{name: 'v{}' size_bytes: {} labels {{{}}}}}", index, kMiB, labels)));
       if (replies.size() < 500) continue;
       for (const PendingReply& reply : std::exchange(replies, {}))
         EXPECT_TRUE(wait_for_reply(reply).ok());
