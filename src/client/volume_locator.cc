@@ -14,6 +14,14 @@ constexpr double kCallBurst = 64;
 constexpr Duration kMaxTurnInterval = std::chrono::milliseconds(250);
 constexpr Duration kCallTimeout = std::chrono::seconds(2);
 
+// A request for the write access is repeated until it is granted, whatever the config's version.
+bool is_fruitful(const pb::VolumeConfig& config, const pb::LocateVolume& credentials,
+                 std::uint64_t known_version) {
+  if (!credentials.requests_write_access()) return config.version() > known_version;
+  return !config.attachment().is_read_only() &&
+         config.attachment_number() >= credentials.attachment_number();
+}
+
 }  // namespace
 
 VolumeLocator::VolumeLocator(Runtime& runtime, Network& network, std::string zone,
@@ -103,20 +111,20 @@ void VolumeLocator::send_query(const std::shared_ptr<Query>& query) {
   pb::ControllerRequest request;
   request.mutable_volume()->set_volume_id(query->volume_id);
   *request.mutable_locate_volume() = query->credentials;
-  controller_.call(std::move(request), kCallTimeout,
-                   [this, weak_query = std::weak_ptr(query), known_version = query->known_version](
-                       const Result<pb::ControllerReply>& reply) {
-                     if (reply.ok() && reply->volume().config().version() > known_version) {
-                       budget_.consume(-1, runtime_.get_time());
-                       timer_.start(Duration::zero(), [this] { send_queries(); });
-                     }
-                     const auto answered = weak_query.lock();
-                     if (answered == nullptr) return;
-                     if (!reply.ok()) return answered->on_done(reply.status());
-                     answered->is_volume_available =
-                         reply->volume().health() != pb::Volume::UNAVAILABLE;
-                     answered->on_done(reply->volume().config());
-                   });
+  controller_.call(
+      std::move(request), kCallTimeout,
+      [this, weak_query = std::weak_ptr(query), known_version = query->known_version,
+       credentials = query->credentials](const Result<pb::ControllerReply>& reply) {
+        if (reply.ok() && is_fruitful(reply->volume().config(), credentials, known_version)) {
+          budget_.consume(-1, runtime_.get_time());
+          timer_.start(Duration::zero(), [this] { send_queries(); });
+        }
+        const auto answered = weak_query.lock();
+        if (answered == nullptr) return;
+        if (!reply.ok()) return answered->on_done(reply.status());
+        answered->is_volume_available = reply->volume().health() != pb::Volume::UNAVAILABLE;
+        answered->on_done(reply->volume().config());
+      });
 }
 
 }  // namespace bulkhead
