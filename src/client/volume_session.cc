@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
-#include <limits>
 
 #include "client/client_log.h"
 #include "client/controller_addresses.h"
@@ -232,7 +231,6 @@ void VolumeSession::request_write_access() {
   }
   access_query_ = make_query();
   access_query_->volume_id = get_volume_id();
-  access_query_->known_version = std::numeric_limits<std::uint64_t>::max();  // Counts as fruitless.
   access_query_->credentials.set_requests_write_access(true);
   access_query_->on_done = std::bind_front(&VolumeSession::handle_write_access, this);
   submit_query(access_query_, Priority::kUrgent);
@@ -427,8 +425,9 @@ void VolumeSession::prepare_segment_request(IoQueue::Request& request) {
   const bool is_claim = request.kind == pb::IoRequest::BLOCK_STATUS && request.is_base_read;
   if (request.kind != pb::IoRequest::SNAPSHOT_MARKER && !is_claim) {
     const bool is_read = request.kind == pb::IoRequest::READ;
-    // The client's own probes of all segments would take the guest's turns.
-    if (!request.is_probe)
+    // The client's own probes of all segments would take the guest's turns. A read-modify-write
+    // counts once, as its write.
+    if (!request.is_probe && !request.is_base_read)
       group_->get_limiter().charge_request(is_read ? request.range.length : request.payload.size());
   } else if (!can_write() || (is_claim && is_claim_outdated_)) {
     // A live migration or a successor may have taken the write access, so a probe replaces it.

@@ -162,6 +162,8 @@ void Session::admit_requests(Replica& replica, Time now) {
     if (next.is_suspended) {
       resume_throttled_write(next, now);
     } else {
+      // A read-modify-write counts once.
+      if (next.is_base_read && next.kind == pb::IoRequest::READ) add_charged_range(next.range);
       admit_request(replica, std::move(next), now);
     }
     throttled_requests_.pop_front();
@@ -180,10 +182,14 @@ void Session::admit_request(Replica& replica, Request request, Time now) {
   }
 }
 
-// The I/O limits have been charged for it, so its repetition does not wait for them.
-void Session::resume_throttled_write(const Request& write, Time now) {
+// The I/O limits have been charged for the next write of `range`, which does not wait for them.
+void Session::add_charged_range(ByteRange range) {
   if (charged_ranges_.size() == kMaxOutstandingCount) charged_ranges_.pop_front();
-  charged_ranges_.push_back(write.range);
+  charged_ranges_.push_back(range);
+}
+
+void Session::resume_throttled_write(const Request& write, Time now) {
+  add_charged_range(write.range);
   totals_->writes.wait += now - write.arrived_at;
   totals_->throttled_wait += now - write.arrived_at;
   remove_outstanding(write, now);

@@ -122,6 +122,7 @@ class Session {
   [[nodiscard]] std::optional<Time> find_oldest_arrival(const Replica& replica) const;
   void admit_requests(Replica& replica, Time now);
   void admit_request(Replica& replica, Request request, Time now);
+  void add_charged_range(ByteRange range);
   void resume_throttled_write(const Request& write, Time now);
   // Returns whether both members have recorded the client as the writer, and the client knows.
   bool establish_writer(Replica& replica);
@@ -181,7 +182,7 @@ class Session {
   Sequence inherited_sequence_;  // The last write of the earlier sessions.
 
   std::deque<Request> throttled_requests_;
-  std::deque<ByteRange> charged_ranges_;  // Of the throttled writes that the client sends again.
+  std::deque<ByteRange> charged_ranges_;  // Of the writes that the client has yet to send.
   std::deque<Request> unstarted_reads_;
   std::deque<Request> unsequenced_writes_;
   std::deque<Request> oversized_writes_;

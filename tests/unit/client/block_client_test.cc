@@ -792,6 +792,16 @@ TEST_F(BlockClientTest, WaitOfSegmentsForTheLimitIsReportedAndIsNoStall) {
   EXPECT_EQ(locate_count_, 0);
 }
 
+TEST_F(BlockClientTest, SectorWriteOfASegmentCountsOnceAgainstTheLimit) {
+  first_.config = add_layout(first_.config, 4 * kMaxSegmentCount, 2);
+  first_.config.mutable_limits()->set_iops(10);
+  located_ = second_.config = first_.config;
+  volume_ = client_.open_volume({"a", {"controller:1"}, first_.config});
+  for (std::uint64_t index = 0; index < 100; ++index) start_write(index * kBlockSize, 512);
+  EXPECT_FALSE(wait_for_writes(8s));
+  EXPECT_TRUE(wait_for_writes(3s));
+}
+
 // After a reconnection, such a write can reach the primary before the marker.
 TEST_F(BlockClientTest, WriteNamesTheSnapshotUntilItsMarkerIsAnswered) {
   pb::VolumeConfig& config = first_.config;

@@ -667,5 +667,19 @@ TEST_F(NodeTest, IopsLimitDelaysRequests) {
   EXPECT_LT(elapsed, 5100ms);
 }
 
+TEST_F(NodeTest, SectorWriteCountsOnceAgainstTheIopsLimit) {
+  config.mutable_limits()->set_iops(100);
+  commit_epoch(0, 1, {0, 1});
+  const auto started_at = world.get_time();
+  for (int count = 0; count < 500; ++count) {
+    std::optional<Status> status;
+    volume_.write(0, Buffer::allocate_zeroed(512), [&](const Status& result) { status = result; });
+    ASSERT_TRUE(world.run_until([&] { return status.has_value(); }) && status->ok());
+  }
+  const Duration elapsed = world.get_time() - started_at;
+  EXPECT_GT(elapsed, 3900ms);
+  EXPECT_LT(elapsed, 5100ms);
+}
+
 }  // namespace
 }  // namespace bulkhead
