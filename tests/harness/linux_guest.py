@@ -17,6 +17,8 @@ MODULE_NAMES = (
     "virtio_blk", "failover", "net_failover", "virtio_net", "nbd")
 PROGRAM_PATHS = ("/bin/busybox", "/sbin/nbd-client", "/usr/bin/socat")
 CONSOLE_TIMEOUT_SECONDS = 180
+# With TCG, a migration in QEMU before 9.0 can miss writes to a memory of a multiple of 256 KiB.
+MEMORY_SIZE = "262152K"
 
 
 def download_package(directory: Path) -> Path:
@@ -75,10 +77,11 @@ class LinuxGuest:
     def __init__(self, directory: Path, qemu_options: Sequence[str]) -> None:
         download_kernel()
         self.qemu = subprocess.Popen(
-            ["qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-no-reboot",
-             "-display", "none", "-serial", "stdio", "-kernel", KERNEL_DIRECTORY / "vmlinuz",
-             "-initrd", build_initramfs(directory), "-append",
-             "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests", *qemu_options],
+            ["qemu-system-x86_64", "-accel", "tcg", "-m", MEMORY_SIZE, "-nodefaults",
+             "-no-reboot", "-display", "none", "-serial", "stdio",
+             "-kernel", KERNEL_DIRECTORY / "vmlinuz", "-initrd", build_initramfs(directory),
+             "-append", "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests",
+             *qemu_options],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 
     def __enter__(self) -> "LinuxGuest":
