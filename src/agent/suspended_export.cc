@@ -18,11 +18,25 @@ namespace protobuf = google::protobuf;
 
 // The first message has this text, a memory file with each export's SavedExport, and the payload
 // file. The following messages carry each export's listener and then its descriptors.
-constexpr std::string_view kFormatName = "bulkhead exports 2 with pieces";
-// Release 0.4.0 also uses this name. So did earlier ones, whose states lack the attachment.
-constexpr std::string_view kSharedFormatName = "bulkhead exports 2";
+constexpr std::string_view kFormatName = "bulkhead exports 3";
+// For a state that release 0.4.0 can continue. Earlier releases wrote it without the attachment.
+constexpr std::string_view kCompatibleFormatName = "bulkhead exports 2";
+// Only release 0.4.0 writes it.
+constexpr std::string_view kPieceFormatName = "bulkhead exports 2 with pieces";
 constexpr std::string_view kContinuationText = "sockets";
 constexpr int kFileBufferSize = 256 * kKiB;
+
+std::string_view choose_format_name(const std::vector<SuspendedExport>& exports) {
+  for (const SuspendedExport& entry : exports) {
+    for (const pb::SavedConnection& connection : entry.state.connections()) {
+      if (connection.is_piece_pending() || connection.has_piece_error() ||
+          connection.is_read_header_sent()) {
+        return kFormatName;
+      }
+    }
+  }
+  return kCompatibleFormatName;
+}
 
 bool has_attachments(const FileDescriptor& file) {
   protobuf::io::FileInputStream input(file.get(), kFileBufferSize);
@@ -89,7 +103,7 @@ Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports,
   const FileDescriptor sender(pair[0]);
   FileDescriptor queue(pair[1]);
   BULKHEAD_ASSIGN_OR_RETURN(file, write_states(exports));
-  BULKHEAD_RETURN_IF_ERROR(send_descriptors(sender.get(), kFormatName,
+  BULKHEAD_RETURN_IF_ERROR(send_descriptors(sender.get(), choose_format_name(exports),
                                             std::array{file.get(), payloads.get_file().get()}));
   std::vector<int> descriptors;
   for (const SuspendedExport& entry : exports) {
@@ -110,7 +124,8 @@ Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports,
 Result<std::vector<SuspendedExport>> unpack_exports(const FileDescriptor& queue) {
   BULKHEAD_ASSIGN_OR_RETURN(first, receive_descriptors(queue.get(), MSG_PEEK | MSG_DONTWAIT));
   // A process that died while unpacking leaves only sockets, which are closed below.
-  const bool is_complete = (first.text == kFormatName || first.text == kSharedFormatName) &&
+  const bool is_complete = (first.text == kFormatName || first.text == kCompatibleFormatName ||
+                            first.text == kPieceFormatName) &&
                            first.descriptors.size() == 2;
   if (!is_complete && !first.text.empty() && first.text != kContinuationText) {
     return make_error(StatusCode::kFailedPrecondition,

@@ -56,6 +56,8 @@ class FrontEndConnection {
   // Stops all work, for close().
   virtual void handle_close() = 0;
 
+  [[nodiscard]] std::size_t get_pending_write_count() const { return pending_write_count_; }
+
   // Call just before passing a request to the volume. It may close any connection, and returns
   // whether this one is still open.
   [[nodiscard]] bool order_request(ByteRange range, bool is_write);

@@ -24,7 +24,8 @@ struct Request {
   Command command{};
   std::uint64_t cookie = 0;
   ByteRange range;
-  Buffer payload;  // Of a write. One that exceeds kMaxPayloadSize is discarded.
+  Buffer payload;         // Of a write. One that exceeds kMaxPayloadSize is discarded.
+  bool is_piece = false;  // Of a request that is served in pieces, except the last.
 
   [[nodiscard]] bool is_write() const {
     return command == Command::kWrite || command == Command::kTrim ||

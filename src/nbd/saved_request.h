@@ -14,6 +14,7 @@ inline pb::SavedRequest save_request(const Request& request) {
   saved.set_cookie(request.cookie);
   saved.set_offset(request.range.offset);
   saved.set_length(request.range.length);
+  saved.set_is_piece(request.is_piece);
   return saved;
 }
 
@@ -21,7 +22,8 @@ inline Request restore_request(const pb::SavedRequest& saved) {
   return {.flags = static_cast<std::uint16_t>(saved.flags()),
           .command = static_cast<Command>(saved.command()),
           .cookie = saved.cookie(),
-          .range = {saved.offset(), saved.length()}};
+          .range = {saved.offset(), saved.length()},
+          .is_piece = saved.is_piece()};
 }
 
 }  // namespace bulkhead::nbd

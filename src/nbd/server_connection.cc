@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "client/request_completion.h"
 #include "common/check.h"
 #include "front_end/request_size.h"
@@ -18,6 +20,9 @@ constexpr std::size_t kMaxErrorMessageSize = 256;
 constexpr Duration kPeerCheckInterval = std::chrono::milliseconds(100);
 // The library describes at most 1 GiB at once, in at most 4,096 extents.
 constexpr std::uint64_t kMaxBlockStatusSize = 32 * kKiB;
+// qemu-img asks for one extent after another, each time with the longest range.
+constexpr std::uint64_t kMinExtentSearchLength = kMiB;
+constexpr std::uint64_t kExtentSearchFactor = 8;
 constexpr std::size_t kMaxUnsentHandshakeSize = 16 * kKiB;
 // A small payload may keep a whole receive buffer alive, so it is copied once writes pile up.
 constexpr std::uint64_t kMaxCopiedPayloadSize = 32 * kKiB;
@@ -91,11 +96,13 @@ void ServerConnection::drain() {
 }
 
 void ServerConnection::split_blocked_request() {
-  if (awaited_account_ == nullptr || pending_count_ > 0 || is_suspending_ || is_splitting_) return;
+  if (awaited_account_ == nullptr || is_suspending_ || is_splitting_) return;
   // The volume's other requests may be stalled too, so their memory need not return.
   if (awaited_account_->get_used_size() > MemoryAccount::kGuaranteedSize) return;
   const Request& request = *next_request_;
   if (request.command != Command::kRead && parser_.find_incomplete_write() == nullptr) return;
+  // The data of the other reads would wait behind the reply, in the memory that its pieces need.
+  if (needs_single_reply(request) && has_pending_read()) return;
   std::exchange(awaited_account_, nullptr)->cancel_wait(*this);
   is_splitting_ = true;
   checked_length_ = 0;
@@ -127,10 +134,12 @@ void ServerConnection::save_state(PayloadWriter& payloads, SaveCallback on_saved
   *saved.mutable_parser() = parser_.save_state();
   for (const auto& [request, is_repeatable] : cancelled_requests_) {
     pb::SavedRequest& entry = *saved.add_unanswered_requests() = save_request(request);
+    if (request.is_piece) saved.set_is_piece_pending(true);
     if (is_repeatable) *entry.mutable_repeatable_payload() = payloads.add_payload(request.payload);
   }
-  saved.set_is_piece_pending(is_piece_pending_);
   saved.set_is_read_header_sent(is_read_header_sent_);
+  saved.set_needs_last_chunk(needs_last_chunk_);
+  saved.set_held_replies(held_replies_);
   if (!piece_status_.ok()) *saved.mutable_piece_error() = to_wire_error(piece_status_);
   if (next_request_) *saved.mutable_next_request() = save_request(*next_request_);
   drop_next_request();
@@ -160,9 +169,12 @@ void ServerConnection::restore_state(const pb::SavedConnection& saved,
   }
   is_piece_pending_ = saved.is_piece_pending();
   is_read_header_sent_ = saved.is_read_header_sent();
+  needs_last_chunk_ = saved.needs_last_chunk();
+  held_replies_ = saved.held_replies();
   piece_status_ = to_status(saved.piece_error());
   for (const pb::SavedRequest& entry : saved.unanswered_requests()) {
     Request request = restore_request(entry);
+    request.is_piece |= is_piece_pending_ && saved.unanswered_requests_size() == 1;
     request.payload = payloads.get_payload(entry.repeatable_payload());
     restore_unanswered_request(request, entry.has_repeatable_payload());
   }
@@ -245,7 +257,7 @@ void ServerConnection::advance() {
                       stream_->get_unsent_bytes() > kMaxUnsentHandshakeSize);
   }
   // No other reply may be sent between a read's header and the end of its data.
-  const bool is_reply_incomplete = is_read_header_sent_ && pending_count_ > 0;
+  const bool is_reply_incomplete = is_read_header_sent_ && has_pending_read();
   if (is_piece_pending_ || is_reply_incomplete) return set_paused(true);
   if (is_splitting_ && count_pieces(*next_request_) > 1) return advance_split_request();
   set_paused(!reserve_memory(*next_request_));
@@ -257,12 +269,14 @@ void ServerConnection::advance() {
   start_request(std::move(request), std::move(memory));
 }
 
-// A single reply states success before its data. Such a read therefore has two passes: the first
-// discards the data and only looks for an error, and the second follows the header.
+// A simple reply states success before its data. Such a read therefore has two passes: the first
+// discards the data and only looks for an error, and the second follows the header. A single data
+// chunk is followed by a chunk with the status.
 void ServerConnection::advance_split_request() {
   Request piece = *next_request_;
   if (needs_single_reply(piece) && !is_read_header_sent_ && piece_status_.ok()) {
-    if (checked_length_ < piece.range.length) {
+    needs_last_chunk_ = negotiation_.has_structured_replies();
+    if (!needs_last_chunk_ && checked_length_ < piece.range.length) {
       piece.range = get_first_io_piece(
           {piece.range.offset + checked_length_, piece.range.length - checked_length_});
       if (!reserve_memory(piece)) return set_paused(true);
@@ -288,7 +302,7 @@ void ServerConnection::start_piece(Request piece) {
 void ServerConnection::submit_piece(Request piece) {
   MemoryReservation memory = *std::move(next_memory_);
   next_memory_.reset();
-  is_piece_pending_ = true;
+  is_piece_pending_ = piece.is_piece = true;
   start_request(std::move(piece), std::move(memory));
   advance();
 }
@@ -439,19 +453,24 @@ void ServerConnection::start_write(Request request, MemoryReservation memory) {
 }
 
 void ServerConnection::start_block_status(const Request& request, MemoryReservation memory) {
-  volume_.get_block_status(
-      request.range, scope_.wrap([this, request, memory = std::move(memory)](
-                                     const Result<BlockStatus>& status) mutable {
-        --pending_count_;
-        status.ok() ? send_extents(request, *status) : send_status(request, status.status());
-        finish_request(request, std::move(memory), /*has_buffered_reply=*/true);
-        advance();
-      }));
+  ByteRange range = request.range;
+  // The reply may describe less than was requested. The volume reports a range past its end.
+  if ((request.flags & kCommandOneExtent) != 0 &&
+      check_request_range(range, volume_.get_size()).ok()) {
+    range.length = std::min(range.length, extent_search_length_);
+  }
+  volume_.get_block_status(range, scope_.wrap([this, request, memory = std::move(memory)](
+                                                  const Result<BlockStatus>& status) mutable {
+    --pending_count_;
+    status.ok() ? send_extents(request, *status) : send_status(request, status.status());
+    finish_request(request, std::move(memory), /*has_buffered_reply=*/true);
+    advance();
+  }));
 }
 
 void ServerConnection::finish_request(const Request& request, MemoryReservation memory,
                                       bool has_buffered_reply) {
-  if (cancelled_requests_.empty()) is_piece_pending_ = false;
+  if (request.is_piece) is_piece_pending_ = false;
   const std::uint64_t reply_size = has_buffered_reply ? get_buffered_size(request) : 0;
   buffered_size_ -= get_buffered_size(request) - reply_size;
   memory.shrink_to(reply_size + kRequestOverhead);
@@ -460,46 +479,68 @@ void ServerConnection::finish_request(const Request& request, MemoryReservation 
 
 void ServerConnection::send_status(const Request& request, const Status& status) {
   if (is_suspending_ && absl::IsCancelled(status)) return cancelled_requests_.push_back({request});
-  if (is_read_header_sent_) {
+  if (is_read_header_sent_ && !request.is_write()) return send_read_failure(request, status);
+  if (request.is_piece) return piece_status_.Update(status);
+  append_status(request, status);
+  if (is_read_header_sent_) held_replies_ += std::exchange(output_, {});
+  flush_output();
+}
+
+// The read's reply has begun.
+void ServerConnection::send_read_failure(const Request& request, const Status& status) {
+  if (!needs_last_chunk_) {
     // The protocol has no other way to report it.
     spdlog::warn("closing an NBD connection: a read failed at offset {} after its reply began: {}",
                  request.range.offset, get_message(status));
     return drain();
   }
-  if (is_piece_pending_) return piece_status_.Update(status);
+  static std::array<std::uint8_t, kMaxIoSize> zeros;
+  for (std::uint64_t offset = 0; offset < request.range.length; offset += zeros.size()) {
+    flush_output(Buffer({zeros.data(), [](std::uint8_t*) {}},
+                        std::min(zeros.size(), request.range.length - offset)));
+  }
+  request.is_piece ? piece_status_.Update(status) : finish_single_reply(request, status);
+}
+
+void ServerConnection::finish_single_reply(const Request& request, const Status& status) {
+  is_read_header_sent_ = false;
+  if (std::exchange(needs_last_chunk_, false)) append_status(request, status);
+  output_ += std::exchange(held_replies_, {});
+  flush_output();
+}
+
+void ServerConnection::append_status(const Request& request, const Status& status) {
   const Command command = request.command;
-  const std::uint64_t cookie = request.cookie;
   const ErrorCode code = to_error_code(command, status);
   const bool needs_chunk = negotiation_.has_structured_replies() &&
                            (command == Command::kRead || command == Command::kBlockStatus);
   if (!needs_chunk) {
-    append_integers(output_, kSimpleReplyMagic, code, cookie);
+    append_integers(output_, kSimpleReplyMagic, code, request.cookie);
   } else if (status.ok()) {
-    append_chunk_header(ChunkType::kNone, cookie, 0);
+    append_chunk_header(ChunkType::kNone, request, 0);
   } else {
     const std::string message = get_message(status).substr(0, kMaxErrorMessageSize);
     const auto message_size = static_cast<std::uint16_t>(message.size());
-    append_chunk_header(ChunkType::kError, cookie,
+    append_chunk_header(ChunkType::kError, request,
                         sizeof(code) + sizeof(message_size) + message_size);
     append_integers(output_, code, message_size);
     output_ += message;
   }
-  flush_output();
 }
 
 void ServerConnection::send_data(const Request& request, std::span<Buffer> pieces) {
   if (request.range.length == 0) return send_status(request, {});
   if (!is_read_header_sent_) {
-    if (is_piece_pending_ && needs_single_reply(request)) return;  // The first pass.
+    if (request.is_piece && needs_single_reply(request)) return;  // The first pass.
     append_read_header(request);
   }
-  if (!is_piece_pending_) is_read_header_sent_ = false;
   for (Buffer& piece : pieces) flush_output(std::move(piece));
+  if (is_read_header_sent_ && !request.is_piece) finish_single_reply(request, {});
 }
 
 void ServerConnection::append_read_header(const Request& request) {
   if (negotiation_.has_structured_replies()) {
-    append_chunk_header(ChunkType::kData, request.cookie,
+    append_chunk_header(ChunkType::kData, request,
                         sizeof(request.range.offset) + request.range.length);
     append_integers(output_, request.range.offset);
   } else {
@@ -524,9 +565,14 @@ void ServerConnection::send_extents(const Request& request, const BlockStatus& s
     extend_to(range.get_end(), 0);
   }
   extend_to(request.range.offset + status.described_length, kExtentHoleAndZero);
-  if ((request.flags & kCommandOneExtent) != 0) extents.resize(1);
+  if ((request.flags & kCommandOneExtent) != 0) {
+    const std::uint64_t next_length = kExtentSearchFactor * extents.front().length;
+    extent_search_length_ =
+        std::max(next_length, extents.size() > 1 ? kMinExtentSearchLength : extent_search_length_);
+    extents.resize(1);
+  }
 
-  append_chunk_header(ChunkType::kBlockStatus, request.cookie,
+  append_chunk_header(ChunkType::kBlockStatus, request,
                       sizeof(kAllocationContextId) + extents.size() * sizeof(Extent));
   append_integers(output_, kAllocationContextId);
   for (const Extent& extent : extents) append_integers(output_, extent.length, extent.flags);
@@ -534,10 +580,10 @@ void ServerConnection::send_extents(const Request& request, const BlockStatus& s
 }
 
 // Every reply is a single chunk, except that of a split read.
-void ServerConnection::append_chunk_header(ChunkType type, std::uint64_t cookie,
+void ServerConnection::append_chunk_header(ChunkType type, const Request& request,
                                            std::size_t length) {
-  const std::uint16_t flags = is_piece_pending_ ? 0 : kChunkDone;
-  append_integers(output_, kStructuredReplyMagic, flags, type, cookie,
+  const std::uint16_t flags = request.is_piece || needs_last_chunk_ ? 0 : kChunkDone;
+  append_integers(output_, kStructuredReplyMagic, flags, type, request.cookie,
                   static_cast<std::uint32_t>(length));
 }
 

@@ -77,6 +77,8 @@ class ServerConnection final : public FrontEndConnection, private MemoryAccount:
   void release_sent_replies();
   [[nodiscard]] bool reserve_memory(const Request& request);
   [[nodiscard]] bool needs_single_reply(const Request& request) const;
+  // Also counts block status requests.
+  [[nodiscard]] bool has_pending_read() const { return pending_count_ > get_pending_write_count(); }
   void drop_next_request();
   void set_paused(bool is_paused);
   // A connection that is not reading gets no event when its client goes.
@@ -93,10 +95,13 @@ class ServerConnection final : public FrontEndConnection, private MemoryAccount:
   void finish_request(const Request& request, MemoryReservation memory, bool has_buffered_reply);
 
   void send_status(const Request& request, const Status& status);
+  void send_read_failure(const Request& request, const Status& status);
+  void finish_single_reply(const Request& request, const Status& status);
+  void append_status(const Request& request, const Status& status);
   void send_data(const Request& request, std::span<Buffer> pieces);
   void send_extents(const Request& request, const BlockStatus& status);
   void append_read_header(const Request& request);
-  void append_chunk_header(ChunkType type, std::uint64_t cookie, std::size_t length);
+  void append_chunk_header(ChunkType type, const Request& request, std::size_t length);
   void flush_output(Buffer payload = {});
 
   std::unique_ptr<Stream> stream_;
@@ -117,13 +122,18 @@ class ServerConnection final : public FrontEndConnection, private MemoryAccount:
   MemoryAccount* awaited_account_ = nullptr;
 
   // While `next_request_` is split, it is the part that has not been started. Its last piece is an
-  // ordinary request, and the connection has no other one.
+  // ordinary request.
   bool is_splitting_ = false;
   bool is_piece_pending_ = false;
   Status piece_status_;  // After an error, the remaining pieces are skipped.
   // For a split read with a single reply. See advance_split_request().
   std::uint64_t checked_length_ = 0;
   bool is_read_header_sent_ = false;
+  bool needs_last_chunk_ = false;
+  std::string held_replies_;  // To the writes that complete in the middle of that reply.
+
+  // A request for one extent lists at most this much. It follows the length of the last extent.
+  std::uint64_t extent_search_length_ = kGiB;
 
   std::size_t pending_count_ = 0;  // Requests that the volume holds.
   std::list<PendingRead> pending_reads_;

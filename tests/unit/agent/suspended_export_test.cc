@@ -56,9 +56,9 @@ TEST(SuspendedExportTest, UnknownFormatIsRefusedAndStaysQueued) {
   std::array<int, 2> pair{};
   ASSERT_EQ(::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair.data()), 0);
   const FileDescriptor queue(pair[0]);
-  ASSERT_TRUE(send_descriptors(FileDescriptor(pair[1]).get(), "bulkhead exports 3", {}).ok());
+  ASSERT_TRUE(send_descriptors(FileDescriptor(pair[1]).get(), "bulkhead exports 4", {}).ok());
   EXPECT_TRUE(absl::IsFailedPrecondition(unpack_exports(queue).status()));
-  EXPECT_EQ(receive_descriptors(queue.get())->text, "bulkhead exports 3");
+  EXPECT_EQ(receive_descriptors(queue.get())->text, "bulkhead exports 4");
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ class FakeVolume final : public ResumableVolume {
 
   // Reports each nonzero byte as a range of its own.
   void get_block_status(ByteRange range, BlockStatusCallback on_done) override {
+    listed_length += range.length;
     enqueue(range, std::move(on_done), [this, range]() -> Result<BlockStatus> {
       if (range.length == 0) return absl::OutOfRangeError("empty range");
       BlockStatus status{.described_length = range.length};
@@ -75,6 +76,7 @@ class FakeVolume final : public ResumableVolume {
   std::string content = std::string(2 * kBlockSize, '\0');
   std::deque<Callback> pending;
   std::vector<std::size_t> barrier_indexes;  // In `pending`.
+  std::uint64_t listed_length = 0;           // By get_block_status().
   Status failure;
 
  private:

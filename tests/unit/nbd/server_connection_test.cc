@@ -1,6 +1,5 @@
 #include "nbd/server_connection.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -106,7 +105,7 @@ TEST_F(ServerConnectionTest, StructuredRepliesCarryDataExtentsAndErrors) {
       encode_chunk(ChunkType::kError, encode_integers(ErrorCode::kIo, std::uint16_t{3}) + "bad"));
 }
 
-TEST(FullPoolConnectionTest, StalledWriteIsExpectedToHoldUpALargeWrite) {
+TEST(FullPoolConnectionTest, LargeWriteIsAnsweredBeforeAStalledWrite) {
   FakeServer fake;
   MemoryAccount stalled_account(fake.pool);
   const MemoryReservation stalled_memory =
@@ -126,7 +125,7 @@ TEST(FullPoolConnectionTest, StalledWriteIsExpectedToHoldUpALargeWrite) {
     fake.volume.complete_requests();
     output += fake.stream->take_output();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, encode_simple_reply(ErrorCode::kNone)), "output");
+  EXPECT_EQ(output, encode_simple_reply(ErrorCode::kNone));
 }
 
 TEST_F(ServerConnectionTest, LargeReadHasOneReplyWithAllItsPiecesOrAnError) {

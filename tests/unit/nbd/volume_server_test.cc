@@ -252,6 +252,28 @@ TEST(VolumeServerUpgradeTest, ClientReceivesTheSameBytesAfterAnUpgradeAtAnyByte)
   }
 }
 
+TEST_F(VolumeServerTest, RequestForOneExtentListsLittleMoreThanTheLastExtent) {
+  volume.content.resize(32 * kMiB);
+  volume.content[kBlockSize] = 1;
+  stream->deliver(encode_handshake(true));
+  const auto get_first_length = [&](std::uint64_t offset) {
+    stream->take_output();
+    volume.listed_length = 0;
+    stream->deliver(
+        encode_request(Command::kBlockStatus, offset, 32 * kMiB - offset, kCommandOneExtent));
+    volume.complete_requests();
+    return FieldReader(std::string_view(stream->output).substr(24)).read<std::uint32_t>();
+  };
+  EXPECT_EQ(get_first_length(0), kBlockSize);
+  EXPECT_EQ(get_first_length(kBlockSize), 1);
+  EXPECT_LE(volume.listed_length, kMiB);
+  int request_count = 0;
+  for (std::uint64_t offset = kBlockSize + 1; offset < 32 * kMiB; ++request_count) {
+    offset += get_first_length(offset);
+  }
+  EXPECT_LE(request_count, 3);
+}
+
 // Other volumes hold the whole pool.
 class FullPoolTest : public VolumeServerTest {
  protected:
@@ -286,6 +308,29 @@ class FullPoolTest : public VolumeServerTest {
 
   static std::string encode_reply(ErrorCode code) {
     return encode_integers(kSimpleReplyMagic, code, std::uint64_t{7});
+  }
+
+  // Returns the volume's request.
+  std::deque<Callback> stall_write(bool is_structured) {
+    stream->deliver(encode_handshake(is_structured));
+    stream->take_output();
+    stream->deliver(encode_request(Command::kWrite, 0, 3, 0, /*cookie=*/1) + "old");
+    return std::exchange(volume.pending, {});
+  }
+
+  static std::string encode_stalled_reply() {
+    return encode_integers(kSimpleReplyMagic, ErrorCode::kNone, std::uint64_t{1});
+  }
+
+  static std::string encode_data_header() {
+    return encode_integers(kStructuredReplyMagic, std::uint16_t{0}, ChunkType::kData,
+                           std::uint64_t{7}, kLength + 8, kOffset);
+  }
+
+  static std::string encode_last_chunk(ChunkType type, const std::string& data = "") {
+    return encode_integers(kStructuredReplyMagic, kChunkDone, type, std::uint64_t{7},
+                           static_cast<std::uint32_t>(data.size())) +
+           data;
   }
 
   MemoryAccount stalled_account_{pool};
@@ -334,12 +379,67 @@ TEST_F(FullPoolTest, LargeSimpleReadHasOneHeaderAndTakesNoMemoryFromThePool) {
                              volume.content[0]);
 }
 
-TEST_F(FullPoolTest, LargeUnfragmentedReadHasOneChunk) {
+TEST_F(FullPoolTest, LargeUnfragmentedReadHasOneDataChunk) {
   start_read(/*is_structured=*/true);
   serve_requests(*stream, volume, 20);
-  EXPECT_TRUE(output_ == encode_integers(kStructuredReplyMagic, std::uint16_t{kChunkDone},
-                                         ChunkType::kData, std::uint64_t{7}, kLength + 8, kOffset) +
-                             volume.content.substr(kOffset, kLength));
+  EXPECT_TRUE(output_ == encode_data_header() + volume.content.substr(kOffset, kLength) +
+                             encode_last_chunk(ChunkType::kNone));
+}
+
+TEST_F(FullPoolTest, UnfragmentedReadThatFailsMidwayIsPaddedAndKeepsTheConnection) {
+  start_read(/*is_structured=*/true);
+  stream->deliver(encode_write("new"));
+  while (output_.size() < kMiB / 2) serve_requests(*stream, volume, 1);
+  volume.failure = absl::DataLossError("bad");
+  serve_requests(*stream, volume, 1);
+  volume.failure = {};
+  serve_requests(*stream, volume);
+  EXPECT_FALSE(stream->is_closing);
+  std::string data = volume.content.substr(kOffset, kMiB - kOffset);
+  data.resize(kLength);
+  EXPECT_TRUE(output_ ==
+              encode_data_header() + data +
+                  encode_last_chunk(ChunkType::kError,
+                                    encode_integers(ErrorCode::kIo, std::uint16_t{3}) + "bad") +
+                  encode_reply(ErrorCode::kNone));
+}
+
+TEST_F(FullPoolTest, StalledWriteHoldsUpNoLargeWriteOfItsConnection) {
+  auto stalled_requests = stall_write(/*is_structured=*/false);
+  stream->deliver(encode_request(Command::kWrite, kOffset, kLength) + std::string(kLength, 'x'));
+  serve_requests(*stream, volume, 3);
+  EXPECT_EQ(volume.content.find('x'), kOffset);
+  stalled_requests.front()();
+  serve_requests(*stream, volume, 20);
+  EXPECT_EQ(output_, encode_stalled_reply() + encode_reply(ErrorCode::kNone));
+  EXPECT_EQ(volume.content.find('\0', kOffset), kOffset + kLength);
+}
+
+TEST_F(FullPoolTest, ReplyToAStalledWriteFollowsTheSingleReplyThatHasBegun) {
+  auto stalled_requests = stall_write(/*is_structured=*/false);
+  stream->deliver(encode_request(Command::kRead, kOffset, kLength));
+  serve_requests(*stream, volume, 9);
+  ASSERT_GT(output_.size(), kMiB);
+  stalled_requests.front()();
+  VolumeServer successor(process, pool, std::make_unique<FakeVolume>());
+  auto& next_volume = dynamic_cast<FakeVolume&>(successor.get_volume());
+  next_volume.content = volume.content;
+  serve_requests(*pass_on_connection(*this, successor), next_volume, 20);
+  EXPECT_TRUE(output_ ==
+              encode_reply(ErrorCode::kNone) + std::string(kLength, '\0') + encode_stalled_reply());
+}
+
+TEST_F(FullPoolTest, SuccessorTellsAPieceFromAStalledWrite) {
+  auto stalled_requests = stall_write(/*is_structured=*/true);
+  stream->deliver(encode_request(Command::kRead, kOffset, kLength, kCommandDontFragment));
+  serve_requests(*stream, volume, 3);
+  volume.pending.push_front(std::move(stalled_requests.front()));
+  VolumeServer successor(process, pool, std::make_unique<FakeVolume>());
+  auto& next_volume = dynamic_cast<FakeVolume&>(successor.get_volume());
+  next_volume.content = volume.content;
+  serve_requests(*pass_on_connection(*this, successor), next_volume, 20);
+  EXPECT_TRUE(output_ == encode_data_header() + std::string(kLength, '\0') +
+                             encode_last_chunk(ChunkType::kNone) + encode_stalled_reply());
 }
 
 TEST_F(FullPoolTest, ErrorInTheFirstPassOfASimpleReadFailsOnlyThatRead) {
