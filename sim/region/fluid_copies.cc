@@ -223,7 +223,8 @@ void FluidZone::commit_cutover(std::size_t source, PairId id) {
   servers_[copy.target].candidates.erase(id);
   servers_[copy.target].pair_ids.insert(id);
   servers_[copy.replaced].pair_ids.erase(id);
-  servers_[copy.replaced].provisioned_bytes -= volume.size_bytes;
+  servers_[copy.replaced].provisioned_bytes -= volume.size_bytes + volume.pinned_bytes;
+  servers_[copy.target].provisioned_bytes += volume.pinned_bytes;
   if (servers_[copy.replaced].copies.contains(id)) end_copy(copy.replaced, id);
   for (const std::size_t server : {source, copy.target, copy.replaced})
     mark_inventory_changed(server);

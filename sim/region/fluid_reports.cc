@@ -129,6 +129,8 @@ void FluidZone::describe_replica(std::size_t server, PairId id, pb::ReplicaRepor
   report.set_size_bytes(volume.size_bytes);
   report.set_stored_bytes(volume.stored_bytes);
   report.set_is_primary(is_primary);
+  report.set_shares_origin(volume.is_clone);
+  report.set_pinned_bytes(volume.pinned_bytes);
   if (volume.rules.ByteSizeLong() != 0) *report.mutable_placement_rules() = volume.rules;
   report.set_last_sequence(get_sequence(id, now_));
   report.set_peer_node_id(volume.members[is_primary ? 1 : 0] + 1);

@@ -79,7 +79,7 @@ void FluidZone::set_settings(const placement::Settings& settings) {
 Result<PairId> FluidZone::create_volume(const FluidVolume& volume) {
   pb::PlaceVolume request;
   request.set_volume_id(volumes_.size() + 1);
-  request.set_size_bytes(volume.size_bytes);
+  request.set_size_bytes(volume.size_bytes + volume.pinned_bytes);
   request.set_tenant(std::to_string(volume.tenant));
   *request.mutable_placement_rules() = volume.rules;
   BULKHEAD_ASSIGN_OR_RETURN(placed, scheduler_->place_volume(request, now_));
@@ -88,7 +88,7 @@ Result<PairId> FluidZone::create_volume(const FluidVolume& volume) {
   volumes_.back().members = {placed.primary_node_id() - 1, placed.mirror_node_id() - 1};
   for (const std::size_t member : volumes_.back().members) {
     servers_[member].pair_ids.insert(PairId(request.volume_id()));
-    servers_[member].provisioned_bytes += volume.size_bytes;
+    servers_[member].provisioned_bytes += volume.size_bytes + volume.pinned_bytes;
     servers_[member].is_inventory_outdated = true;
   }
   return PairId(request.volume_id());

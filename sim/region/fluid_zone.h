@@ -27,7 +27,7 @@ struct ZoneOptions {
   std::size_t nodes_per_server = 1;  // `server_count` and the two figures above are then of nodes.
   // Whether the servers say that a relay may serve their writers. None ever does in this model.
   bool is_relay_possible = false;
-  bool has_snapshots = false;  // They pin nothing, but a nearly full server reports low space.
+  bool has_snapshots = false;  // A nearly full server then reports low space.
   placement::Policy policy;
   placement::Settings settings;
 };
@@ -39,6 +39,8 @@ struct FluidVolume {
   double writes_per_second = 0;
   std::uint64_t stored_bytes = size_bytes;
   pb::PlacementRules rules;
+  bool is_clone = false;
+  std::uint64_t pinned_bytes = 0;  // By snapshots. A new member has them from its cutover on.
 
   std::array<std::size_t, 2> members{};  // The primary, then the mirror.
   Epoch epoch = Epoch(1);

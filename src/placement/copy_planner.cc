@@ -6,6 +6,7 @@
 
 #include "placement/domain_spreader.h"
 #include "placement/rates.h"
+#include "placement/rebalancer.h"
 #include "placement/saturating.h"
 
 namespace bulkhead::placement {
@@ -408,10 +409,10 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
              node.get_room_for(task.pair_id) >=
                  replica->get_occupied_bytes() + zone_.get_gathering_margin(node);
     }
-    case MoveReason::kRebalance:
-      return node.kept_free_bytes == 0 &&
-             node.space.get_utilization() <=
-                 replaced.space.get_utilization() - policy_.rebalance_gap;
+    case MoveReason::kRebalance: {
+      const ReportedReplica* replica = replaced.find_replica(task.pair_id);
+      return replica != nullptr && has_room_to_rebalance(node, *replica);
+    }
     case MoveReason::kSnapshotSpace: {
       const ReportedReplica* replica = replaced.find_replica(task.pair_id);
       return replica != nullptr &&

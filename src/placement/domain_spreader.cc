@@ -33,7 +33,7 @@ std::size_t DomainSpreader::spread_pairs(const Node& node, Time now) {
     }
   }
   // Those in use first, because their tenants would notice the loss of the domain at once.
-  std::ranges::stable_partition(replicas, [&](const ReportedReplica* replica) {
+  std::ranges::stable_sort(replicas, std::greater(), [&](const ReportedReplica* replica) {
     return zone_.is_recently_written(*replica, now);
   });
   std::size_t examined_count = 0;

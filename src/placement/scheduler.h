@@ -101,7 +101,7 @@ class Scheduler {
   Evacuator evacuator_{zone_, queue_, moves_, selector_, policy_};
   DomainSpreader spreader_{zone_, queue_, moves_, selector_, policy_};
   RebootPlanner reboots_{zone_, moves_, settings_};
-  Rebalancer rebalancer_{zone_, moves_, policy_};
+  Rebalancer rebalancer_{zone_, queue_, moves_, policy_};
   StandbyPlanner standbys_{zone_, queue_, tracker_, moves_, selector_, outbox_, policy_, settings_};
   VolumePlacer placer_{zone_, queue_, selector_, standbys_, policy_};
 
