@@ -101,6 +101,7 @@ ZoneOptions draw_zone_options(Random& random, const Scale& scale) {
   if (random.draw_chance(0.3)) options.policy.rebalance_delay = 1s;
   if (random.draw_chance(0.3)) options.backlog_queue_size = 0;
   options.trusts_lease_clock = random.draw_chance(0.15);
+  options.domain_count = draw_choice<std::size_t>(random, {0, 2, 3});
   return options;
 }
 

@@ -56,6 +56,9 @@ NodeOptions make_node_options(const ZoneOptions& zone, std::size_t index) {
       .zone = kZoneName,
       .server_name = name,
       .rack = fmt::format("rack-{}", index < zone.server_count ? index % zone.rack_count : index),
+      .domain = index < zone.server_count && zone.domain_count > 0
+                    ? fmt::format("domain-{}", index % zone.rack_count % zone.domain_count)
+                    : "",
       .address = get_address(name),
       .recovery_address = fmt::format("{}:{}", name, kRecoveryPortSuffix),
       .bandwidth_bytes_per_second = zone.server_bytes_per_second,

@@ -24,6 +24,7 @@ inline constexpr char kEtcdHostName[] = "etcd";
 struct ZoneOptions {
   std::size_t server_count = 4;
   std::size_t rack_count = 4;
+  std::size_t domain_count = 0;  // The racks go to them in turn. Added servers have no label.
   std::uint64_t server_capacity = 16 * kMiB;
   std::size_t shard_count = 1;
   bool is_prefilled = false;  // See ZoneFiller.

@@ -19,6 +19,27 @@ void cut_zone_power(FaultContext& context, Host& /*target*/) {
   for (Host* host : context.zone.list_hosts()) cut_power(context, *host);
 }
 
+// The target's domain, or its rack if it has none, together with a controller and a placement.
+void cut_domain_power(FaultContext& context, Host& target) {
+  const NodeOptions& options = dynamic_cast<ServerHost&>(target).get_options();
+  std::vector<Host*> hosts;
+  for (const auto& server : context.zone.get_servers()) {
+    const NodeOptions& other = server->get_options();
+    if (other.rack == options.rack || (!options.domain.empty() && other.domain == options.domain)) {
+      hosts.push_back(server.get());
+    }
+  }
+  const char* suffix = context.random.draw_chance(0.5) ? "-0" : "-1";
+  for (const auto& host : context.zone.get_control_hosts()) {
+    if (host->get_name().ends_with(suffix)) hosts.push_back(host.get());
+  }
+  const Duration outage = context.random.draw_duration(1s, 15s);
+  for (Host* host : hosts) {
+    host->power_off();
+    context.undo_after(outage + context.random.draw_duration({}, 1s), [host] { host->start(); });
+  }
+}
+
 void crash_both_members(FaultContext& context, Host& /*target*/) {
   for (ServerHost* server : context.draw_members()) {
     (context.random.draw_chance(0.5) ? kill_process : cut_power)(context, *server);
@@ -55,6 +76,10 @@ std::vector<FaultKind> list_crash_faults() {
   return {{"kill", kill_process},
           {"power_loss", cut_power},
           {.name = "zone_power_loss", .inject = cut_zone_power, .stage = Stage::kForget},
+          {.name = "domain_power_loss",
+           .inject = cut_domain_power,
+           .needs_server = true,
+           .stage = Stage::kMove},
           {"pair_crash", crash_both_members},
           {.name = "long_outage",
            .inject = begin_long_outage,
