@@ -21,7 +21,6 @@ constexpr double kWatermarkLagSeconds = 0.2;
 void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time expires_at) {
   Server& state = servers_[server];
   state.grants_expire_at = expires_at;
-  state.has_leader_degraded_list = grants.has_degraded_list();
   state.report.set_applied_grants_number(grants.number());
   for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids()))
     remove_candidate(server, id);

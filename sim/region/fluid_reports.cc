@@ -12,7 +12,6 @@ using std::chrono::seconds;
 constexpr Duration kGapPerRecentReport = std::chrono::microseconds(500);
 constexpr Duration kReportHistory = seconds(2);
 constexpr Duration kChangedInventoryInterval = seconds(1);
-constexpr Duration kWrittenInventoryInterval = seconds(5);
 constexpr Duration kCandidateLifetime = seconds(15);
 
 }  // namespace
@@ -46,27 +45,90 @@ void FluidZone::request_report(std::size_t server) {
 
 void FluidZone::send_report(std::size_t server) {
   Server& state = servers_[server];
-  pb::NodeReport& report = state.report;
   state.report_times.push_back(now_);
   while (now_ - state.report_times.front() > kReportHistory) state.report_times.pop_front();
+  mark_changed_pairs(server);
+  state.report.set_number(state.report.number() + 1);
+  pb::NodeReport report = state.report;
   report.set_provisioned_bytes(state.provisioned_bytes);
   report.set_is_snapshot_space_low(options_.has_snapshots &&
                                    state.provisioned_bytes >
                                        descriptions_[server].capacity_bytes() / 100 * 96);
-  report.set_is_degraded_list_omitted(!std::exchange(state.is_degraded_list_outdated, false) &&
-                                      state.has_leader_degraded_list);
-  if (!report.is_degraded_list_omitted()) {
-    report.clear_degraded_replicas();
-    for (const PairId id : state.degraded_volume_ids) {
-      describe_replica(server, id, *report.add_degraded_replicas());
-    }
+  report.set_unwritten_bytes(state.unwritten_bytes);
+  const auto list_pair_ids = [&] {
+    std::vector<PairId> ids(state.pair_ids.begin(), state.pair_ids.end());
+    for (const auto& [id, removed_at] : state.cached_copies) ids.push_back(id);
+    return ids;
+  };
+  state.encoder.encode_report(
+      {std::bind_front(&FluidZone::describe_pair, this, server), list_pair_ids}, report, now_);
+
+  const auto started_at = std::chrono::steady_clock::now();
+  scheduler_->handle_report(state.index, report, now_);
+  scheduler_time_ += std::chrono::steady_clock::now() - started_at;
+  scheduler_due_at_ = now_;
+}
+
+// The model notes only which of a server's lists have changed, and the encoder finds the entries.
+void FluidZone::mark_changed_pairs(std::size_t server) {
+  Server& state = servers_[server];
+  const auto mark_list = [&](std::vector<PairId>& previous_ids, std::vector<PairId> ids,
+                             void (ReportEncoder::*mark)(PairId)) {
+    for (const PairId id : previous_ids) (state.encoder.*mark)(id);
+    for (const PairId id : ids) (state.encoder.*mark)(id);
+    previous_ids = std::move(ids);
+  };
+  std::vector<PairId> copy_ids;
+  for (const auto& [id, copy] : state.copies) copy_ids.push_back(id);
+  for (const auto& [id, candidate] : state.candidates) copy_ids.push_back(id);
+  mark_list(state.marked_copy_ids, std::move(copy_ids), &ReportEncoder::mark_recovery_changed);
+  if (std::exchange(state.is_degraded_list_outdated, false)) {
+    mark_list(state.marked_degraded_ids,
+              {state.degraded_volume_ids.begin(), state.degraded_volume_ids.end()},
+              &ReportEncoder::mark_recovery_changed);
     describe_peers(server);
   }
-  report.clear_copies();
-  for (auto& [id, copy] : state.copies) {
+  if (!state.is_inventory_outdated || now_ - state.inventory_at < kChangedInventoryInterval) return;
+  state.is_inventory_outdated = false;
+  state.inventory_at = now_;
+  state.unwritten_bytes = 0;
+  std::vector<PairId> ids(state.pair_ids.begin(), state.pair_ids.end());
+  for (const PairId id : ids) {
+    state.unwritten_bytes +=
+        placement::subtract_saturating(get_volume(id).size_bytes, get_volume(id).stored_bytes);
+  }
+  for (const auto& [id, removed_at] : state.cached_copies) ids.push_back(id);
+  mark_list(state.marked_inventory_ids, std::move(ids), &ReportEncoder::mark_changed);
+}
+
+void FluidZone::describe_pair(std::size_t server, PairId id, ReportEncoder::Section section,
+                              PairEntries& entries) {
+  Server& state = servers_[server];
+  const FluidVolume& volume = get_volume(id);
+  if (section == ReportEncoder::Section::kInventory) {
+    if (state.pair_ids.contains(id)) {
+      describe_replica(server, id, entries.replica.emplace());
+      entries.replica->set_write_count(static_cast<std::uint64_t>(
+          std::ceil(volume.writes_per_second * to_seconds(now_.time_since_epoch()))));
+    }
+    if (const auto cached = state.cached_copies.find(id); cached != state.cached_copies.end()) {
+      pb::CachedCopyReport& entry = entries.cached_copy.emplace();
+      entry.set_volume_id(id);
+      entry.set_size_bytes(volume.size_bytes);
+      entry.set_stored_bytes(volume.stored_bytes);
+      entry.set_watermark(get_sequence(id, cached->second));
+    }
+    return;
+  }
+  if (state.degraded_volume_ids.contains(id)) {
+    describe_replica(server, id, entries.degraded_replica.emplace());
+    describe_degradation(server, id, *entries.degraded_replica);
+  }
+  if (const auto found = state.copies.find(id); found != state.copies.end()) {
+    Copy& copy = found->second;
     progress_copy(id, copy);
     const auto& candidates = servers_[copy.target].candidates;
-    pb::CopyReport& entry = *report.add_copies();
+    pb::CopyReport& entry = entries.copy.emplace();
     entry.set_volume_id(id);
     entry.set_target_node_id(copy.target + 1);
     entry.set_state(copy.state);
@@ -76,48 +138,15 @@ void FluidZone::send_report(std::size_t server) {
                                   ? static_cast<std::uint64_t>(candidates.at(id).missing_bytes)
                                   : get_volume(id).stored_bytes);
   }
-  report.clear_candidates();
-  for (const auto& [id, candidate] : state.candidates) {
-    pb::CandidateReport& entry = *report.add_candidates();
+  if (const auto found = state.candidates.find(id); found != state.candidates.end()) {
+    const Candidate& candidate = found->second;
+    pb::CandidateReport& entry = entries.candidate.emplace();
     entry.set_volume_id(id);
     entry.set_size_bytes(get_volume(id).size_bytes);
     entry.set_stored_bytes(static_cast<std::uint64_t>(candidate.stored_bytes));
     entry.set_is_standby(!candidate.is_reserved);
     entry.set_is_reserved_standby(candidate.is_standby && candidate.is_reserved);
-    if (entry.is_standby()) {
-      report.set_provisioned_bytes(report.provisioned_bytes() + entry.size_bytes());
-    }
   }
-  const Duration inventory_age = now_ - state.inventory_at;
-  if (inventory_age >=
-      (state.is_inventory_outdated ? kChangedInventoryInterval : kWrittenInventoryInterval)) {
-    pb::Inventory& inventory = *report.mutable_inventory();
-    state.unwritten_bytes = 0;
-    for (const PairId id : state.pair_ids) {
-      state.unwritten_bytes +=
-          placement::subtract_saturating(get_volume(id).size_bytes, get_volume(id).stored_bytes);
-      pb::ReplicaReport& entry = *inventory.add_replicas();
-      describe_replica(server, id, entry);
-      entry.set_write_count(static_cast<std::uint64_t>(
-          std::ceil(get_volume(id).writes_per_second * to_seconds(inventory_age))));
-    }
-    for (const auto& [id, removed_at] : state.cached_copies) {
-      pb::CachedCopyReport& entry = *inventory.add_cached_copies();
-      entry.set_volume_id(id);
-      entry.set_size_bytes(get_volume(id).size_bytes);
-      entry.set_stored_bytes(get_volume(id).stored_bytes);
-      entry.set_watermark(get_sequence(id, removed_at));
-    }
-    state.is_inventory_outdated = false;
-    state.inventory_at = now_;
-  }
-  report.set_unwritten_bytes(state.unwritten_bytes);
-
-  const auto started_at = std::chrono::steady_clock::now();
-  scheduler_->handle_report(state.index, report, now_);
-  scheduler_time_ += std::chrono::steady_clock::now() - started_at;
-  scheduler_due_at_ = now_;
-  report.clear_inventory();
 }
 
 void FluidZone::describe_replica(std::size_t server, PairId id, pb::ReplicaReport& report) const {
@@ -134,12 +163,17 @@ void FluidZone::describe_replica(std::size_t server, PairId id, pb::ReplicaRepor
   if (volume.rules.ByteSizeLong() != 0) *report.mutable_placement_rules() = volume.rules;
   report.set_last_sequence(get_sequence(id, now_));
   report.set_peer_node_id(volume.members[is_primary ? 1 : 0] + 1);
+}
+
+void FluidZone::describe_degradation(std::size_t server, PairId id,
+                                     pb::ReplicaReport& report) const {
+  const FluidVolume& volume = get_volume(id);
   if (volume.degraded_at) {
     const Time restarted_at = servers_[server].restarted_at.value_or(Time::min());
     report.set_degraded_ms(to_milliseconds(now_ - std::max(*volume.degraded_at, restarted_at)));
     report.set_is_unpaired_since_start(*volume.degraded_at <= restarted_at);
   }
-  if (is_primary && volume.writer_at && *volume.writer_at <= now_) {
+  if (report.is_primary() && volume.writer_at && *volume.writer_at <= now_) {
     report.set_has_waiting_writer(true);
     report.set_is_relay_possible(options_.is_relay_possible);
     report.set_writer_wait_ms(to_milliseconds(now_ - *volume.writer_at));
@@ -149,8 +183,9 @@ void FluidZone::describe_replica(std::size_t server, PairId id, pb::ReplicaRepor
 void FluidZone::describe_peers(std::size_t server) {
   pb::NodeReport& report = servers_[server].report;
   absl::btree_set<NodeId> unreachable_ids;
-  for (const pb::ReplicaReport& replica : report.degraded_replicas()) {
-    unreachable_ids.insert(NodeId(replica.peer_node_id()));
+  for (const PairId id : servers_[server].degraded_volume_ids) {
+    const auto [primary, mirror] = get_volume(id).members;
+    unreachable_ids.insert(NodeId((primary == server ? mirror : primary) + 1));
   }
   report.mutable_unreachable_node_ids()->Assign(unreachable_ids.begin(), unreachable_ids.end());
   report.clear_slow_node_ids();
@@ -167,10 +202,20 @@ void FluidZone::send_grants(std::size_t server) {
   schedule_event(kMessageLatency,
                  [this, server, report_at,
                   grants = scheduler_->issue_grants(servers_[server].index, 0, *report_at)] {
-                   if (!servers_[server].is_up) return;
-                   servers_[server].report.set_standing_rejoin_rate(grants.standing_rejoin_rate());
-                   apply_grants(server, grants, *report_at + kGrantTerm);
+                   if (servers_[server].is_up) receive_grants(server, grants, *report_at);
                  });
+}
+
+void FluidZone::receive_grants(std::size_t server, const pb::Grants& grants, Time report_at) {
+  Server& state = servers_[server];
+  if (!state.grants.apply_grants(grants)) {
+    // It has missed a message while it was down, so it reconnects.
+    scheduler_->add_node(descriptions_[server]);
+    return state.encoder.begin_session(/*has_inventory=*/true);
+  }
+  if (state.encoder.apply_grants(grants)) request_report(server);
+  state.report.set_standing_rejoin_rate(grants.standing_rejoin_rate());
+  apply_grants(server, state.grants.expand_grants(grants), report_at + kGrantTerm);
 }
 
 }  // namespace bulkhead::region

@@ -36,6 +36,7 @@ void FluidZone::add_server(std::optional<std::uint64_t> capacity) {
   description.set_capacity_bytes(capacity.value_or(options_.server_capacity));
   description.set_bandwidth_bytes_per_second(options_.server_bandwidth);
   servers_.emplace_back().index = scheduler_->add_node(description);
+  servers_.back().encoder.enable_changes();
   if (servers_.size() >= options_.server_count) scheduler_->set_registered_nodes(descriptions_);
   schedule_event(Duration(random_() % kReportInterval.count()),
                  [this, server] { report_periodically(server); });

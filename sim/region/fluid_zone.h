@@ -13,6 +13,8 @@
 #include <vector>
 
 #include "placement/scheduler.h"
+#include "protocol/grant_decoder.h"
+#include "protocol/report_encoder.h"
 #include "sim/region/traffic_meter.h"
 
 namespace bulkhead::region {
@@ -99,9 +101,13 @@ class FluidZone {
     std::map<PairId, Time> cached_copies;
 
     placement::NodeIndex index = 0;
-    pb::NodeReport report;
+    pb::NodeReport report;  // Without the encoder's lists.
+    ReportEncoder encoder{/*stream_id=*/1};
+    GrantDecoder grants;
+    std::vector<PairId> marked_copy_ids;
+    std::vector<PairId> marked_degraded_ids;
+    std::vector<PairId> marked_inventory_ids;
     bool is_degraded_list_outdated = false;
-    bool has_leader_degraded_list = false;
     bool is_inventory_outdated = true;
     bool is_report_scheduled = false;
     std::deque<Time> report_times;
@@ -187,9 +193,14 @@ class FluidZone {
   void report_periodically(std::size_t server);
   void request_report(std::size_t server);
   void send_report(std::size_t server);
+  void mark_changed_pairs(std::size_t server);
+  void describe_pair(std::size_t server, PairId id, ReportEncoder::Section section,
+                     PairEntries& entries);
   void describe_replica(std::size_t server, PairId id, pb::ReplicaReport& report) const;
+  void describe_degradation(std::size_t server, PairId id, pb::ReplicaReport& report) const;
   void describe_peers(std::size_t server);
   void send_grants(std::size_t server);
+  void receive_grants(std::size_t server, const pb::Grants& grants, Time report_at);
 
   // fluid_copies.cc
   void apply_grants(std::size_t server, const pb::Grants& grants, Time expires_at);

@@ -60,14 +60,12 @@ class BudgetChecker {
   }
 
   void check_grants() {
-    pb::NodeReport report;
+    std::uint64_t rate = 0;
     for (const auto& server : zone_.get_servers()) {
       if (may_hold_expired_grant(*server)) continue;
       for (const Shard* shard : server->list_shards())
-        shard->get_node()->get_copies().fill_report(report);
+        rate += shard->get_node()->get_copies().sum_granted_rates();
     }
-    std::uint64_t rate = 0;
-    for (const pb::CopyReport& copy : report.copies()) rate += copy.bytes_per_second();
     if (rate > budget_bytes_) {
       verdict_.report("budget_overcommitted", "grants of {} bytes per second; the budget is {}",
                       rate, budget_bytes_);

@@ -7,6 +7,7 @@
 #include "sim/system/fault_injector.h"
 #include "sim/system/lost_block_checker.h"
 #include "sim/system/primary_checker.h"
+#include "sim/system/report_checker.h"
 #include "sim/system/tracer.h"
 #include "sim/system/turn_checker.h"
 #include "sim/system/zone_filler.h"
@@ -217,7 +218,8 @@ class Simulation {
       return durability_.audit_last_copies();
     }
     if (!wait_until_clear([this] { return find_waiting_tenant(); }) ||
-        !wait_until_clear([this] { return find_unconverged_state(zone_, durability_); })) {
+        !wait_until_clear([this] { return find_unconverged_state(zone_, durability_); }) ||
+        !wait_until_clear([this] { return find_outdated_report(zone_); })) {
       return;
     }
     for (const auto& tenant : tenants_) {

@@ -30,6 +30,12 @@ class ControlHost final : public Host {
         etcd_(etcd),
         options_(std::move(options)) {}
 
+  // Null while the host is down.
+  [[nodiscard]] const Service* find_service() const {
+    const auto* program = static_cast<const ControlProgram*>(get_program());
+    return program == nullptr ? nullptr : &program->service;
+  }
+
  private:
   struct ControlProgram final : Program {
     ControlProgram(Process& process, EtcdCluster& cluster, const Options& options)
@@ -121,6 +127,17 @@ void Zone::add_server(std::uint64_t capacity) {
                                                   DiskLayout(capacity, options_.shard_count),
                                                   make_node_options(options_, servers_.size())));
   servers_.back()->start();
+}
+
+const placement::Scheduler* Zone::find_scheduler() const {
+  for (const auto& host : control_hosts_) {
+    const auto* placement =
+        dynamic_cast<const ControlHost<PlacementService, PlacementOptions>*>(host.get());
+    const PlacementService* service = placement == nullptr ? nullptr : placement->find_service();
+    if (service != nullptr && service->find_scheduler() != nullptr)
+      return service->find_scheduler();
+  }
+  return nullptr;
 }
 
 std::vector<Host*> Zone::list_hosts() const {

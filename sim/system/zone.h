@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "controller/controller.h"
-#include "placement/policy.h"
+#include "placement/placement_service.h"
 #include "protocol/admin.pb.h"
 #include "protocol/controller_record.pb.h"
 #include "protocol/node_record.pb.h"
@@ -57,6 +57,8 @@ class Zone {
   EtcdCluster& get_etcd() { return etcd_; }
   [[nodiscard]] const auto& get_servers() const { return servers_; }
   [[nodiscard]] const auto& get_control_hosts() const { return control_hosts_; }
+  // That of the leading placement service, or null.
+  [[nodiscard]] const placement::Scheduler* find_scheduler() const;
   [[nodiscard]] std::vector<Host*> list_hosts() const;
   [[nodiscard]] static std::vector<std::string> list_controller_addresses();
 

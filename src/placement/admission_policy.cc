@@ -82,7 +82,7 @@ Route AdmissionPolicy::choose_route(const Task& task) const {
   if (!task.is_degraded()) return {task.move->source, task.move->replaced};
   const Survivor& best = *std::ranges::min_element(task.survivors, {}, [&](const Survivor& item) {
     const Node& node = zone_.get_node(item.node);
-    return std::tuple(node.is_impaired, node.resigned_at.has_value(),
+    return std::tuple(!node.is_reporting, node.is_impaired, node.resigned_at.has_value(),
                       !node.is_in_service() || node.is_slow, item.failure_count,
                       node.failed_link_count, !item.is_primary);
   });

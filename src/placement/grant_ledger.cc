@@ -191,7 +191,10 @@ GrantLedger::Entry* GrantLedger::find_entry(const Grant& grant) {
 }
 
 void GrantLedger::mark_changed(NodeIndex source) {
-  if (!std::exchange(accounts_[source].is_changed, true)) changed_sources_.push_back(source);
+  Account& account = accounts_[source];
+  ++account.version;
+  account.version_number = account.issued_number + 1;
+  if (!std::exchange(account.is_changed, true)) changed_sources_.push_back(source);
 }
 
 }  // namespace bulkhead::placement

@@ -76,9 +76,17 @@ class GrantLedger {
   std::vector<NodeIndex> take_changed_sources();
 
   [[nodiscard]] std::span<const Entry> get_entries(NodeIndex source) const;
+  // Changes whenever the source's grants do.
+  [[nodiscard]] std::uint64_t get_version(NodeIndex source) const {
+    return source < accounts_.size() ? accounts_[source].version : 0;
+  }
   [[nodiscard]] std::uint64_t get_rate(NodeIndex source, PairId pair_id) const;
   [[nodiscard]] bool is_applied(const Entry& entry) const {
     return accounts_[entry.grant.source].applied_number >= entry.first_number;
+  }
+  // Whether the source has applied all of its current grants.
+  [[nodiscard]] bool is_version_applied(NodeIndex source) const {
+    return accounts_[source].applied_number >= accounts_[source].version_number;
   }
   [[nodiscard]] std::uint64_t get_granted_rate() const { return granted_rate_; }
   [[nodiscard]] std::uint64_t get_inbound_rate(NodeIndex link) const {
@@ -105,6 +113,8 @@ class GrantLedger {
     std::uint64_t issued_number = 0;
     std::uint64_t applied_number = 0;
     Time expires_at;
+    std::uint64_t version = 0;
+    std::uint64_t version_number = 0;  // Of the first message that has `version`.
     bool is_changed = false;
   };
 

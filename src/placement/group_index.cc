@@ -4,24 +4,18 @@
 
 namespace bulkhead::placement {
 
-void GroupIndex::apply_inventory(const Node& node, std::span<const ReportedReplica> previous) {
-  // Most inventories change only the write counts.
-  const auto get_membership = [](const ReportedReplica& replica) {
-    return std::tuple(replica.pair_id, replica.peer, replica.rules.spread_group,
-                      replica.rules.segment_group);
-  };
-  if (std::ranges::equal(previous, node.replicas, {}, get_membership, get_membership)) return;
-  for (const ReportedReplica& replica : previous) {
-    for (const GroupId group : {replica.rules.spread_group, replica.rules.segment_group}) {
-      if (group != 0) members_.erase({group, replica.pair_id, node.index});
+void GroupIndex::replace_replica(NodeIndex node, const ReportedReplica* previous,
+                                 const ReportedReplica* current) {
+  if (previous != nullptr) {
+    for (const GroupId group : {previous->rules.spread_group, previous->rules.segment_group}) {
+      if (group != 0) members_.erase({group, previous->pair_id, node});
     }
   }
-  for (const ReportedReplica& replica : node.replicas) {
-    for (const GroupId group : {replica.rules.spread_group, replica.rules.segment_group}) {
-      if (group == 0) continue;
-      members_[{group, replica.pair_id, node.index}] = {
-          replica.rules.get_volume_id(replica.pair_id), replica.peer};
-    }
+  if (current == nullptr) return;
+  for (const GroupId group : {current->rules.spread_group, current->rules.segment_group}) {
+    if (group == 0) continue;
+    members_[{group, current->pair_id, node}] = {current->rules.get_volume_id(current->pair_id),
+                                                 current->peer};
   }
 }
 

@@ -31,8 +31,9 @@ class GroupIndex {
     [[nodiscard]] auto end() const { return last; }
   };
 
-  // Call when `node.replicas` has replaced `previous`.
-  void apply_inventory(const Node& node, std::span<const ReportedReplica> previous);
+  // Follows a change of the node's inventory. Either replica may be null.
+  void replace_replica(NodeIndex node, const ReportedReplica* previous,
+                       const ReportedReplica* current);
   void expect_member(PairId pair_id, const PairRules& rules, NodeIndex node, NodeIndex peer,
                      Time now, bool is_standby = false);
   // Undoes expect_member().

@@ -27,6 +27,7 @@ class Leader {
   // Makes the record unreadable for programs that do not support `level`.
   void store_feature_level(FeatureLevel level) { store_.raise_format_version(to_number(level)); }
 
+  [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
   pb::RecoveryStatus get_status(const pb::GetRecoveryStatus& request);
 
  private:

@@ -46,6 +46,9 @@ struct Candidate {
   bool is_complete = false;
   bool is_standby = false;  // One that is evicted on demand.
   bool is_reserved_standby = false;
+  // What it lacks according to its source, if that keeps it up to date. In a large zone, the
+  // watermark is refreshed too seldom to tell.
+  std::optional<std::uint64_t> lag_bytes;
 };
 
 // A former member. It holds its reservation.
@@ -103,7 +106,8 @@ struct Node {
   // Primaries minus mirrors, including those placed since the inventory.
   std::int64_t primary_excess = 0;
 
-  std::vector<NodeIndex> unreachable_nodes;
+  std::vector<NodeIndex> unreachable_nodes;  // Empty while the node is silent.
+  std::vector<NodeIndex> reported_unreachable_nodes;
   std::vector<NodeIndex> slow_nodes;
   // The pairs of the degraded replicas, on other nodes, whose peer is this node.
   absl::flat_hash_set<PairId> missed_pair_ids;
@@ -192,8 +196,10 @@ struct Node {
             ? stored_bytes / kAssumedDeltaDivisor
             : kDirtyBytesPerWrite * std::min(subtract_saturating(last_sequence, copy->watermark),
                                              stored_bytes / kDirtyBytesPerWrite);
-    return std::min(stored_bytes,
-                    subtract_saturating(stored_bytes, copy->stored_bytes) + outdated_bytes);
+    const std::uint64_t limit =
+        copy->watermark != 0 ? copy->lag_bytes.value_or(stored_bytes) : stored_bytes;
+    return std::min({stored_bytes, limit,
+                     subtract_saturating(stored_bytes, copy->stored_bytes) + outdated_bytes});
   }
 };
 

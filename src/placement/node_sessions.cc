@@ -72,7 +72,10 @@ void NodeSessions::handle_frame(SessionId id, const Frame& frame) {
 
   if (!session.pending_report) {
     pending_session_ids_.push_back(id);
-  } else {
+  } else if (report.has_changes() || session.pending_report->has_changes() ||
+             session.pending_report->is_full()) {
+    apply_pending_report(session, session.active_at);
+  } else if (!report.is_full()) {
     carry_over_lists(*session.pending_report, report);
   }
   session.pending_report = std::move(report);
@@ -102,15 +105,18 @@ void NodeSessions::request_run() {
   run_timer_.start(Duration::zero(), [this] { run_scheduler(); });
 }
 
+void NodeSessions::apply_pending_report(Session& session, Time now) {
+  scheduler_.handle_report(*session.node, *session.pending_report, now);
+  session.pending_report.reset();
+  if (!scheduler_.get_zone().get_node(*session.node).is_registered) directory_.request_refresh();
+}
+
 void NodeSessions::run_scheduler() {
   is_run_requested_ = false;
   const Time now = runtime_.get_time();
   for (const SessionId id : std::exchange(pending_session_ids_, {})) {
     Session* session = find_session(id);
-    if (session == nullptr) continue;
-    scheduler_.handle_report(*session->node, *session->pending_report, now);
-    session->pending_report.reset();
-    if (!scheduler_.get_zone().get_node(*session->node).is_registered) directory_.request_refresh();
+    if (session != nullptr) apply_pending_report(*session, now);
   }
   const Time next_time = scheduler_.advance(now, network_.get_receive_delay());
   for (const NodeIndex node : scheduler_.take_changed_nodes()) {

@@ -39,7 +39,7 @@ class NodeSessions {
     Time active_at;
     NodeId node_id;
     std::optional<NodeIndex> node;
-    // A report is the node's whole state, so of a backlog only the last one is applied.
+    // Of a backlog of whole lists, only the last is applied.
     std::optional<pb::NodeReport> pending_report;
     std::optional<Receipt> unconfirmed_receipt;
     std::optional<Receipt> confirmed_receipt;
@@ -48,6 +48,7 @@ class NodeSessions {
   void handle_frame(SessionId id, const Frame& frame);
   void close_session(SessionId id);
   void close_silent_sessions();
+  void apply_pending_report(Session& session, Time now);
   void run_scheduler();
   void schedule_confirmation(Duration delay);
   void confirm_reports();

@@ -46,6 +46,10 @@ void PlacementService::stop(Callback on_done) {
 
 bool PlacementService::is_leader() const { return leader_ != nullptr && leader_->is_ready(); }
 
+const placement::Scheduler* PlacementService::find_scheduler() const {
+  return is_serving() ? &leader_->get_scheduler() : nullptr;
+}
+
 std::optional<pb::RecoveryStatus> PlacementService::get_status(
     const pb::GetRecoveryStatus& request) {
   if (!is_leader()) return std::nullopt;

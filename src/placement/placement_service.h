@@ -16,7 +16,8 @@ namespace bulkhead {
 
 namespace placement {
 class Leader;
-}
+class Scheduler;
+}  // namespace placement
 
 struct PlacementOptions {
   std::string name;
@@ -39,6 +40,8 @@ class PlacementService {
 
   [[nodiscard]] bool is_leader() const;
   [[nodiscard]] bool has_etcd_contact() const { return election_ && election_->has_etcd_contact(); }
+  // Null on a standby.
+  [[nodiscard]] const placement::Scheduler* find_scheduler() const;
   // Empty on a standby.
   std::optional<pb::RecoveryStatus> get_status(const pb::GetRecoveryStatus& request = {});
 

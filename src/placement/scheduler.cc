@@ -13,6 +13,18 @@ namespace {
 
 // Rejoins come first, but one that cannot finish must not starve the copy that would replace it.
 constexpr double kMaxRejoinFraction = 0.75;
+// The tasks of a silent node wait this long for it to reconnect. Its grants expire as usual.
+constexpr Duration kTaskRetentionTime = std::chrono::seconds(5);
+// The entries whose figures the zone's nodes may refresh in a second.
+constexpr double kFigureRate = 50'000;
+
+// The rest of a report still shows that the node is up, and what it has confirmed.
+pb::NodeReport remove_changes(pb::NodeReport report) {
+  report.clear_inventory();
+  report.clear_candidates();
+  report.mutable_changes()->clear_removed_candidate_ids();
+  return report;
+}
 
 Policy make_naive(Policy policy) {
   policy.isolated_hold_down = policy.correlated_hold_down = policy.long_hold_down =
@@ -76,11 +88,28 @@ NodeIndex Scheduler::add_node(const pb::NodeDescription& description) {
   are_limits_outdated_ = true;
   Node& node = zone_.describe_node(description);
   node.has_session = true;
+  grant_encoder_.begin_session(node.index);
   return node.index;
 }
 
 void Scheduler::handle_report(NodeIndex index, const pb::NodeReport& report, Time now) {
   Node& node = zone_.get_node(index);
+  retained_nodes_.erase(index);
+  if (sequencer_.accept_report(index, report)) {
+    apply_report(node, report, now);
+    tracker_.apply_report(node, report, now);
+  } else {
+    apply_report(node, remove_changes(report), now);
+  }
+  standbys_.evict_standbys(node, now);
+  // A standby that a cutover has used is replaced as soon as both members have reported that.
+  for (const PairId pair_id : zone_.get_changed_pairs()) {
+    standbys_.review_pair(node, *node.find_replica(pair_id), now);
+  }
+}
+
+void Scheduler::apply_report(Node& node, const pb::NodeReport& report, Time now) {
+  const NodeIndex index = node.index;
   const std::vector<NodeIndex> previously_unreachable = node.unreachable_nodes;
   zone_.apply_report(node, report, now);
   for (const NodeIndex other : node.unreachable_nodes) {
@@ -92,12 +121,6 @@ void Scheduler::handle_report(NodeIndex index, const pb::NodeReport& report, Tim
   ledger_.confirm_grants(index, report.applied_grants_number());
   are_limits_outdated_ |= rejoins_.apply_report(node, report);
   are_limits_outdated_ |= snapshots_.set_needed_rate(index, report.needed_snapshot_rate());
-  tracker_.apply_report(node, report, now);
-  standbys_.evict_standbys(node, now);
-  // A standby that a cutover has used is replaced as soon as both members have reported that.
-  for (const PairId pair_id : zone_.get_changed_pairs()) {
-    standbys_.review_pair(node, *node.find_replica(pair_id), now);
-  }
   count_bytes(index, report);
 }
 
@@ -117,12 +140,12 @@ void Scheduler::handle_disconnect(NodeIndex index, Time now) {
   Node& node = zone_.get_node(index);
   node.has_session = false;
   if (!node.is_reporting) return;
-  forget_reports(node, now);
+  handle_silence(node, now);
 }
 
-void Scheduler::forget_reports(Node& node, Time now) {
+void Scheduler::handle_silence(Node& node, Time now) {
   zone_.mark_silent(node, now);
-  tracker_.remove_reports(node, now);
+  retained_nodes_.insert(node.index);
   rejoins_.remove_reports(node);
   snapshots_.set_needed_rate(node.index, 0);
   are_limits_outdated_ = true;
@@ -192,7 +215,9 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
   // Reports may name nodes that were never described. Their caps are 0.
   limits_.node_caps.resize(zone_.get_nodes().size());
   if (now >= next_moves_at_) plan_moves(now);
-  if (now >= next_sweep_step_at_) sweep_nodes(now);
+  for (const NodeIndex index : sequencer_.request_full_reports(now)) outbox_.try_emplace(index);
+  // A sweep would take the standbys on the waiting nodes for missing.
+  if (now >= next_sweep_step_at_ && !sequencer_.has_waiting_nodes()) sweep_nodes(now);
   tracker_.follow_nodes(now);
   // Only just before a pass, so that no task is ready without a known reason to wait.
   if (now >= get_next_plan_time()) tracker_.wake_tasks(now);
@@ -216,13 +241,23 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
 
 void Scheduler::check_nodes(Time now, Duration receive_delay) {
   std::size_t item_count = 0;
+  std::size_t entry_count = 0;
   for (const Node& node : zone_.get_nodes()) {
+    entry_count +=
+        node.replicas.size() + node.candidates.size() + tracker_.count_copies(node.index);
     item_count += 1 + node.unreachable_nodes.size() / 8;  // A link is only a counter.
     // By then the node's grants have expired too.
     if (node.is_reporting && now - *node.reported_at > kGrantTerm + receive_delay) {
-      forget_reports(zone_.get_node(node.index), now);
+      handle_silence(zone_.get_node(node.index), now);
     }
   }
+  figure_interval_ = from_seconds(static_cast<double>(entry_count) / kFigureRate);
+  absl::erase_if(retained_nodes_, [&](NodeIndex index) {
+    const Node& node = zone_.get_node(index);
+    if (now - *node.reported_at < kTaskRetentionTime + receive_delay) return false;
+    tracker_.withdraw_reports(node, now);
+    return true;
+  });
   next_check_at_ = now + std::max(kCheckInterval, get_work_interval(item_count));
   zone_.refresh_health(now, receive_delay);
   // Progress has changed the ranks, and standbys need other rates.
@@ -388,22 +423,9 @@ pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number,
   grants.set_has_degraded_list(tracker_.has_degraded_list(index));
   grants.set_is_relay_stopped(get_budget() == 0);
   grants.set_standing_rejoin_rate(rejoins_.get_standing_rate(zone_.get_node(index)));
-  for (const GrantLedger::Entry& entry : ledger_.get_entries(index)) {
-    if (entry.grant.is_for_snapshots) {
-      grants.set_granted_snapshot_rate(entry.grant.rate);
-      continue;
-    }
-    if (entry.grant.is_for_rejoin) {
-      grants.set_granted_rejoin_rate(entry.grant.rate);
-      continue;
-    }
-    pb::CopyGrant& copy = *grants.add_copies();
-    copy.set_volume_id(entry.grant.pair_id);
-    copy.set_replaced_node_id(zone_.get_node(entry.grant.replaced).id);
-    *copy.mutable_target() = zone_.get_node(entry.grant.target).description.member();
-    copy.set_bytes_per_second(entry.grant.rate);
-    copy.set_purpose(entry.grant.purpose);
-  }
+  grants.set_figure_interval_ms(to_milliseconds(figure_interval_));
+  sequencer_.fill_grants(index, grants);
+  grant_encoder_.encode_grants(index, sequencer_.takes_changes(index), grants);
   if (const auto entry = outbox_.extract(index)) {
     const NodeCommands& commands = entry.mapped();
     grants.mutable_evicted_volume_ids()->Add(commands.evicted_volume_ids.begin(),

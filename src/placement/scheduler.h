@@ -6,9 +6,11 @@
 #include "placement/copy_planner.h"
 #include "placement/domain_spreader.h"
 #include "placement/evacuator.h"
+#include "placement/grant_encoder.h"
 #include "placement/rebalancer.h"
 #include "placement/reboot_planner.h"
 #include "placement/rejoin_planner.h"
+#include "placement/report_sequencer.h"
 #include "placement/snapshot_planner.h"
 #include "placement/standby_planner.h"
 #include "placement/volume_placer.h"
@@ -35,6 +37,7 @@ class Scheduler {
   // Continues the counters of earlier leaders.
   void add_totals(const Totals& totals);
 
+  // Begins a session.
   NodeIndex add_node(const pb::NodeDescription& description);
   void handle_report(NodeIndex index, const pb::NodeReport& report, Time now);
   void handle_disconnect(NodeIndex index, Time now);
@@ -54,6 +57,7 @@ class Scheduler {
 
   [[nodiscard]] const ZoneMap& get_zone() const { return zone_; }
   [[nodiscard]] const RecoveryQueue& get_queue() const { return queue_; }
+  [[nodiscard]] const TaskTracker& get_tracker() const { return tracker_; }
   [[nodiscard]] const GrantLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] const CopyPlanner& get_planner() const { return planner_; }
   [[nodiscard]] const RebootPlanner& get_reboots() const { return reboots_; }
@@ -75,7 +79,8 @@ class Scheduler {
   void update_limits();
   void update_node_caps();
   void count_bytes(NodeIndex index, const pb::NodeReport& report);
-  void forget_reports(Node& node, Time now);
+  void apply_report(Node& node, const pb::NodeReport& report, Time now);
+  void handle_silence(Node& node, Time now);
   void check_nodes(Time now, Duration receive_delay);
   void plan_moves(Time now);
   void sweep_nodes(Time now);
@@ -91,6 +96,8 @@ class Scheduler {
   ZoneMap zone_;
   RecoveryQueue queue_{policy_};
   GrantLedger ledger_;
+  ReportSequencer sequencer_;
+  GrantEncoder grant_encoder_{zone_, ledger_};
   Outbox outbox_;
   NodeSelector selector_;
   TaskTracker tracker_{zone_, queue_, ledger_, policy_, settings_};
@@ -113,6 +120,10 @@ class Scheduler {
   bool is_plan_outdated_ = false;
   Totals totals_;
   std::vector<std::optional<Totals>> node_totals_;  // By NodeIndex, as last reported.
+
+  // The silent nodes whose degraded replicas are still in tasks.
+  absl::btree_set<NodeIndex> retained_nodes_;
+  Duration figure_interval_{};
 
   std::optional<Time> grants_start_at_;
   double exposure_seconds_ = 0;

@@ -10,14 +10,12 @@ namespace bulkhead::placement {
 void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
   unwritten_bytes_ =
       report.has_unwritten_bytes() ? std::optional(report.unwritten_bytes()) : std::nullopt;
-  standby_bytes_ = 0;
   std::uint64_t provisioned_bytes = report.provisioned_bytes();
   std::uint64_t released_bytes = 0;
   for (const pb::CandidateReport& candidate : report.candidates()) {
     released_bytes += release(PairId(candidate.volume_id()));
-    if (!candidate.is_standby()) continue;
-    provisioned_bytes = subtract_saturating(provisioned_bytes, candidate.size_bytes());
-    standby_bytes_ += get_standby_cost(candidate.size_bytes(), candidate.stored_bytes());
+    if (candidate.is_standby() && !report.has_changes())
+      provisioned_bytes = subtract_saturating(provisioned_bytes, candidate.size_bytes());
   }
   // A deletion in the same report would hide these from the growth.
   for (int i = 0; i < std::min(report.grown_volume_ids_size(), report.grown_size_bytes_size());

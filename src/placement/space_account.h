@@ -35,6 +35,15 @@ class SpaceAccount {
     other_provisioned_bytes_ = provisioned_bytes;
   }
   void apply_report(const pb::NodeReport& report, Time now);
+  // Counts an unreserved standby, or stops counting it.
+  void add_standby(std::uint64_t size_bytes, std::uint64_t stored_bytes) {
+    standby_size_bytes_ += size_bytes;
+    standby_stored_bytes_ += stored_bytes;
+  }
+  void remove_standby(std::uint64_t size_bytes, std::uint64_t stored_bytes) {
+    standby_size_bytes_ -= size_bytes;
+    standby_stored_bytes_ -= stored_bytes;
+  }
 
   // Replaces the volume's reservation, if it has one.
   void reserve(PairId pair_id, std::uint64_t size_bytes, Time now,
@@ -72,7 +81,9 @@ class SpaceAccount {
                                                std::uint64_t stored_bytes) const {
     return unwritten_bytes_ ? stored_bytes : size_bytes;
   }
-  [[nodiscard]] std::uint64_t get_standby_bytes() const { return standby_bytes_; }
+  [[nodiscard]] std::uint64_t get_standby_bytes() const {
+    return get_standby_cost(standby_size_bytes_, standby_stored_bytes_);
+  }
   [[nodiscard]] std::uint64_t get_standby_capacity() const {
     return get_free_share() + unwritten_bytes_.value_or(0);
   }
@@ -104,7 +115,8 @@ class SpaceAccount {
   std::uint64_t other_provisioned_bytes_ = 0;
   std::uint64_t provisioned_bytes_ = 0;  // Without unreserved standbys.
   std::optional<std::uint64_t> unwritten_bytes_;
-  std::uint64_t standby_bytes_ = 0;
+  std::uint64_t standby_size_bytes_ = 0;
+  std::uint64_t standby_stored_bytes_ = 0;
   std::uint64_t reserved_bytes_ = 0;
   std::vector<Reservation> reservations_;  // Oldest first.
 };

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "placement/reported_list.h"
 #include "placement/saturating.h"
+#include "protocol/report_encoder.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::placement {
@@ -13,23 +15,61 @@ Duration get_backoff(std::uint32_t failure_count) {
   return std::min(kInventoryTimeout, kCheckInterval * (1 << std::min(failure_count, 16U)));
 }
 
+// What a standby that follows its writer lacks if another copy continues it: that sends the whole
+// 256 KiB chunk of each write, of 4 KiB at least, from the last quarter of a second.
+std::uint64_t estimate_lag_bytes(const pb::CopyReport& copy) {
+  return copy.remaining_bytes() + 16 * std::min(copy.written_bytes_per_second(), kTiB);
+}
+
+// The fields of a degraded replica's report that the queue depends on.
+auto get_urgency(const pb::ReplicaReport& replica) {
+  return std::tuple(replica.epoch(), replica.has_waiting_writer(), replica.is_peer_unusable(),
+                    replica.is_relay_possible(), replica.size_bytes());
+}
+
 }  // namespace
 
 void TaskTracker::apply_report(Node& node, const pb::NodeReport& report, Time now) {
+  NodeReports& reports = get_reports(node.index);
+  const absl::btree_set<PairId> rejected_ids = std::exchange(reports.rejected_ids, {});
   if (!report.is_degraded_list_omitted()) apply_degraded_replicas(node, report, now);
+  for (const PairId pair_id : rejected_ids) {
+    const auto degraded = reports.degraded_replicas.find(pair_id);
+    if (degraded != reports.degraded_replicas.end())
+      apply_degraded_replica(node, degraded->second, now);
+  }
   apply_copies(node, report, now);
   remove_lost_member(node.index, now);
 }
 
-void TaskTracker::remove_reports(Node& node, Time now) {
-  apply_degraded_replicas(node, pb::NodeReport::default_instance(), now);
-  get_degraded_list(node.index).is_complete = false;
-  has_changed_ = true;
+void TaskTracker::withdraw_reports(const Node& node, Time now) {
+  NodeReports& reports = get_reports(node.index);
+  for (const auto& [pair_id, degraded] : reports.degraded_replicas) {
+    reports.rejected_ids.insert(pair_id);
+  }
+  for (const PairId pair_id : reports.rejected_ids) {
+    Task* task = queue_.find_task(pair_id);
+    if (task == nullptr || task->find_survivor(node.index) == nullptr) continue;
+    remove_survivor(*task, node.index, now);
+    update_task(*task, now);
+  }
 }
 
-TaskTracker::DegradedList& TaskTracker::get_degraded_list(NodeIndex node) {
-  if (node >= degraded_lists_.size()) degraded_lists_.resize(zone_.get_nodes().size());
-  return degraded_lists_[node];
+TaskTracker::NodeReports& TaskTracker::get_reports(NodeIndex node) {
+  if (node >= reports_.size()) reports_.resize(zone_.get_nodes().size());
+  return reports_[node];
+}
+
+const pb::ReplicaReport* TaskTracker::find_degraded_replica(NodeIndex node, PairId pair_id) const {
+  if (node >= reports_.size()) return nullptr;
+  const auto found = reports_[node].degraded_replicas.find(pair_id);
+  return found == reports_[node].degraded_replicas.end() ? nullptr : &found->second.report;
+}
+
+const pb::CopyReport* TaskTracker::find_copy(NodeIndex node, PairId pair_id) const {
+  const Copy* copy =
+      node < reports_.size() ? find_by_pair_id(reports_[node].copies, pair_id) : nullptr;
+  return copy == nullptr ? nullptr : &copy->report;
 }
 
 void TaskTracker::remove_lost_member(NodeIndex node, Time now) {
@@ -60,34 +100,41 @@ void TaskTracker::follow_nodes(Time now) {
 }
 
 void TaskTracker::apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now) {
-  std::vector<DegradedEntry> replicas;
-  replicas.reserve(report.degraded_replicas_size());
-  for (const pb::ReplicaReport& replica : report.degraded_replicas()) {
-    replicas.push_back({PairId(replica.volume_id()), Epoch(replica.epoch()),
-                        replica.has_waiting_writer(), replica.is_peer_unusable(),
-                        replica.is_relay_possible(), replica.size_bytes()});
-  }
-  // In a storm nearly every entry repeats the last report, and looking its task up is what costs.
-  const bool was_complete = std::exchange(get_degraded_list(node.index).is_complete, true);
-  const std::vector<DegradedEntry> previous = std::move(get_degraded_list(node.index).replicas);
-  for (std::size_t i = 0; i < replicas.size(); ++i) {
-    if (!was_complete || !std::ranges::binary_search(previous, replicas[i])) {
-      apply_degraded_replica(node, report.degraded_replicas(static_cast<int>(i)), now);
+  NodeReports& reports = get_reports(node.index);
+  reports.has_degraded_list = true;
+  std::vector<PairId> removed_ids;
+  if (report.has_changes()) {
+    for (const PairId pair_id : convert_integers<PairId>(report.changes().removed_degraded_ids()))
+      removed_ids.push_back(pair_id);
+  } else if (!reports.degraded_replicas.empty()) {
+    absl::flat_hash_set<PairId> listed_ids(report.degraded_replicas_size());
+    for (const auto& replica : report.degraded_replicas()) listed_ids.emplace(replica.volume_id());
+    for (const auto& [pair_id, degraded] : reports.degraded_replicas) {
+      if (!listed_ids.contains(pair_id)) removed_ids.push_back(pair_id);
     }
+    std::ranges::sort(removed_ids);  // The order of a hash map differs between runs.
   }
-  if (!std::ranges::is_sorted(replicas)) std::ranges::sort(replicas);
-  std::vector<DegradedEntry> omitted_replicas;
-  std::ranges::set_difference(previous, replicas, std::back_inserter(omitted_replicas), {},
-                              &DegradedEntry::pair_id, &DegradedEntry::pair_id);
-  get_degraded_list(node.index).replicas = std::move(replicas);
-  for (const DegradedEntry& replica : omitted_replicas) {
-    Task* task = queue_.find_task(replica.pair_id);
-    if (task == nullptr || task->find_survivor(node.index) == nullptr) continue;
-    remove_survivor(*task, node.index, now);
-    // The pair is whole again, and the other member's report is out of date.
-    if (node.is_reporting) task->delay_retry(WaitReason::kRetryDelay, now + kReportTimeout);
-    update_task(*task, now);
+  for (const PairId pair_id : removed_ids) remove_degraded_replica(node, pair_id, now);
+  for (const pb::ReplicaReport& replica : report.degraded_replicas()) {
+    const auto [entry, is_new] = reports.degraded_replicas.try_emplace(PairId(replica.volume_id()));
+    // Nearly every entry of a whole list repeats the last one, and looking its task up costs.
+    if (!is_new && !report.has_changes() && !report.is_full() && !report.has_description() &&
+        get_urgency(entry->second.report) == get_urgency(replica)) {
+      continue;
+    }
+    entry->second = {replica, now};
+    apply_degraded_replica(node, entry->second, now);
   }
+}
+
+void TaskTracker::remove_degraded_replica(const Node& node, PairId pair_id, Time now) {
+  get_reports(node.index).degraded_replicas.erase(pair_id);
+  Task* task = queue_.find_task(pair_id);
+  if (task == nullptr || task->find_survivor(node.index) == nullptr) return;
+  remove_survivor(*task, node.index, now);
+  // The pair is whole again, and the other member's report is out of date.
+  task->delay_retry(WaitReason::kRetryDelay, now + kReportTimeout);
+  update_task(*task, now);
 }
 
 // A removed member reports its replica as degraded until it learns of the cutover.
@@ -100,10 +147,12 @@ bool TaskTracker::is_removed_member(const Task& task, const Survivor& survivor) 
 
 void TaskTracker::reject_survivor(Task& task, NodeIndex node, Time now) {
   remove_survivor(task, node, now);
-  get_degraded_list(node).is_complete = false;
+  get_reports(node).rejected_ids.insert(task.pair_id);
 }
 
-void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& replica, Time now) {
+void TaskTracker::apply_degraded_replica(const Node& node, const DegradedReplica& degraded,
+                                         Time now) {
+  const pb::ReplicaReport& replica = degraded.report;
   Node& peer = zone_.intern_node(NodeId(replica.peer_node_id()));
   Task& task = queue_.intern_task(PairId(replica.volume_id()));
   const bool is_removed = is_removed_member(task, {node.index, peer.index, Epoch(replica.epoch())});
@@ -125,14 +174,15 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
     }
   }
   if (!is_current) {
-    get_degraded_list(node.index).is_complete = false;
+    get_reports(node.index).rejected_ids.insert(task.pair_id);
     if (has_changed || !task.is_degraded()) update_task(task, now);
     return;
   }
 
   Survivor* survivor = task.find_survivor(node.index);
   if (survivor == nullptr) {
-    if (!task.is_degraded()) task.degraded_at = now - to_duration(replica.degraded_ms());
+    if (!task.is_degraded())
+      task.degraded_at = degraded.received_at - to_duration(replica.degraded_ms());
     task.tenant = zone_.get_tenants().intern_name(replica.tenant());
     task.rules = PairRules::decode(replica.tenant(), replica.placement_rules());
     task.retry_at = now;
@@ -150,7 +200,7 @@ void TaskTracker::apply_degraded_replica(Node& node, const pb::ReplicaReport& re
   if (survivor->writer_waiting_since.has_value() != replica.has_waiting_writer()) {
     survivor->writer_waiting_since.reset();
     if (replica.has_waiting_writer()) {
-      survivor->writer_waiting_since = now - to_duration(replica.writer_wait_ms());
+      survivor->writer_waiting_since = degraded.received_at - to_duration(replica.writer_wait_ms());
     }
     has_changed = true;
   }
@@ -169,27 +219,66 @@ void TaskTracker::remove_survivor(Task& task, NodeIndex node, Time now) {
 }
 
 void TaskTracker::apply_copies(Node& node, const pb::NodeReport& report, Time now) {
-  absl::flat_hash_map<std::pair<PairId, NodeId>, const pb::CopyReport*> copies;
-  copies.reserve(report.copies_size());
+  NodeReports& reports = get_reports(node.index);
+  std::vector<Copy> updates;
+  updates.reserve(report.copies_size());
   for (const pb::CopyReport& copy : report.copies()) {
-    copies.try_emplace({PairId(copy.volume_id()), NodeId(copy.target_node_id())}, &copy);
+    updates.push_back({PairId(copy.volume_id()), copy});
   }
-  for (const GrantLedger::Entry& entry : ledger_.get_entries(node.index)) {
-    Task* task = queue_.find_task(entry.grant.pair_id);
-    if (!ledger_.is_applied(entry) || task == nullptr ||
-        !task->is_assigned_to(node.index, entry.grant.target)) {
-      continue;
+  const auto follow_change = [&](const Copy* previous, const Copy* current) {
+    reports.settled_version.reset();
+    const auto set_lag = [&](const Copy& copy, std::optional<std::uint64_t> bytes) {
+      if (Node* target = zone_.find_node(NodeId(copy.report.target_node_id())))
+        ZoneMap::set_candidate_lag(*target, copy.pair_id, bytes);
+    };
+    if (previous != nullptr) set_lag(*previous, std::nullopt);
+    if (current != nullptr && !is_copy_in_progress(current->report)) {
+      set_lag(*current, estimate_lag_bytes(current->report));
     }
-    const auto copy = copies.find({task->pair_id, zone_.get_node(entry.grant.target).id});
-    if (copy == copies.end()) {
+  };
+  apply_list(reports.copies, std::move(updates),
+             report.has_changes() ? &report.changes().removed_copy_ids() : nullptr, follow_change);
+  if (reports.settled_version != ledger_.get_version(node.index)) follow_copies(node, now);
+}
+
+// Both the grants and the copies are sorted by pair id.
+void TaskTracker::follow_copies(Node& node, Time now) {
+  NodeReports& reports = get_reports(node.index);
+  bool is_settled = ledger_.is_version_applied(node.index);
+  auto copy = reports.copies.begin();
+  for (const GrantLedger::Entry& entry : ledger_.get_entries(node.index)) {
+    const Grant& grant = entry.grant;
+    if (grant.is_for_rejoin || !ledger_.is_applied(entry)) continue;
+    while (copy != reports.copies.end() && copy->pair_id < grant.pair_id) ++copy;
+    const bool has_copy = copy != reports.copies.end() && copy->pair_id == grant.pair_id;
+    if (has_copy && copy->is_settled && grant.purpose == pb::CopyGrant::STANDBY) continue;
+    Task* task = queue_.find_task(grant.pair_id);
+    if (task == nullptr || !task->is_assigned_to(node.index, grant.target)) {
+      is_settled = false;
+    } else if (!has_copy || copy->report.target_node_id() != zone_.get_node(grant.target).id) {
+      is_settled = false;
       handle_copy_end(*task, now);
     } else {
-      apply_progress(*task, *copy->second, now);
+      copy->is_settled = task->is_standby() && !is_copy_in_progress(copy->report);
+      is_settled &= copy->is_settled;
+      apply_progress(*task, copy->report, now);
     }
   }
-  for (const pb::CopyReport& copy : report.copies()) {
-    if (copy.state() == pb::CopyReport::CUTTING_OVER) adopt_cutover(node, copy, now);
+  for (const Copy& other : reports.copies) {
+    if (other.is_settled || other.report.state() != pb::CopyReport::CUTTING_OVER) continue;
+    is_settled = false;
+    adopt_cutover(node, other.report, now);
   }
+  reports.settled_version =
+      is_settled ? std::optional(ledger_.get_version(node.index)) : std::nullopt;
+}
+
+// A new assignment may continue a copy whose report will not change.
+void TaskTracker::unsettle_copy(NodeIndex source, PairId pair_id) {
+  NodeReports& reports = get_reports(source);
+  reports.settled_version.reset();
+  const auto copy = std::ranges::lower_bound(reports.copies, pair_id, {}, &Copy::pair_id);
+  if (copy != reports.copies.end() && copy->pair_id == pair_id) copy->is_settled = false;
 }
 
 void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time now) {
@@ -311,6 +400,7 @@ void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now
       (!is_in_place || task.is_degraded()) && target.rack != zone_.get_node(assignment.source).rack,
       "node {:016x} is a member of pair {}, or in its source's rack", target.id, task.pair_id);
   task.assignment = assignment;
+  unsettle_copy(assignment.source, task.pair_id);
   if (is_in_place) return;
   if (task.is_degraded() && !zone_.get_node(assignment.replaced).is_replaced()) {
     admission_.add_lost_member(task.pair_id, assignment.replaced);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
 #include <vector>
 
 #include "placement/admission_policy.h"
@@ -17,14 +20,22 @@ class TaskTracker {
               const Settings& settings)
       : zone_(zone), queue_(queue), ledger_(ledger), admission_(zone, policy, settings) {}
 
+  // The changes of `report`, if it has any, must be to the lists that were applied last.
   void apply_report(Node& node, const pb::NodeReport& report, Time now);
-  // Forgets what the node has reported.
-  void remove_reports(Node& node, Time now);
+  // Takes the node's degraded replicas out of their tasks, until its next report.
+  void withdraw_reports(const Node& node, Time now);
 
   // Whether the node may omit its degraded replicas from a report while they do not change.
   [[nodiscard]] bool has_degraded_list(NodeIndex node) const {
-    return node < degraded_lists_.size() && degraded_lists_[node].is_complete;
+    return node < reports_.size() && reports_[node].has_degraded_list;
   }
+  [[nodiscard]] std::size_t count_copies(NodeIndex node) const {
+    return node < reports_.size() ? reports_[node].copies.size() : 0;
+  }
+  // What the node has reported for the pair, or null.
+  [[nodiscard]] const pb::ReplicaReport* find_degraded_replica(NodeIndex node,
+                                                               PairId pair_id) const;
+  [[nodiscard]] const pb::CopyReport* find_copy(NodeIndex node, PairId pair_id) const;
   // Updates the tasks that depend on nodes whose state has changed.
   void follow_nodes(Time now);
   [[nodiscard]] bool has_outdated_tasks() const { return !outdated_nodes_.empty(); }
@@ -45,30 +56,38 @@ class TaskTracker {
   bool take_change() { return std::exchange(has_changed_, false); }
 
  private:
-  // The fields of a degraded replica's report that the queue depends on.
-  struct DegradedEntry {
-    PairId pair_id;
-    Epoch epoch;
-    bool has_waiting_writer = false;
-    bool is_peer_unusable = false;
-    bool is_relay_possible = false;
-    std::uint64_t size_bytes = 0;
-    auto operator<=>(const DegradedEntry&) const = default;  // NOLINT(modernize-use-nullptr)
+  struct DegradedReplica {
+    pb::ReplicaReport report;
+    Time received_at;
   };
-  struct DegradedList {
-    std::vector<DegradedEntry> replicas;  // Sorted.
-    // False if an entry is in no task, because another node's report contradicted it.
-    bool is_complete = false;
+  struct Copy {
+    PairId pair_id;
+    pb::CopyReport report;
+    // It is a standby that needs no decision, and its task has `report`.
+    bool is_settled = false;
+  };
+  struct NodeReports {
+    bool has_degraded_list = false;
+    absl::node_hash_map<PairId, DegradedReplica> degraded_replicas;
+    // Those that are in no task, because another node's report contradicted them, or because this
+    // node was silent. They are tried again at each of its reports.
+    absl::btree_set<PairId> rejected_ids;
+    std::vector<Copy> copies;  // By pair id.
+    // The version of the node's grants for which all its copies are settled.
+    std::optional<std::uint64_t> settled_version;
   };
 
-  DegradedList& get_degraded_list(NodeIndex node);
+  NodeReports& get_reports(NodeIndex node);
   [[nodiscard]] bool is_removed_member(const Task& task, const Survivor& survivor) const;
   void remove_lost_member(NodeIndex node, Time now);
   void reject_survivor(Task& task, NodeIndex node, Time now);
   void apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now);
-  void apply_degraded_replica(Node& node, const pb::ReplicaReport& replica, Time now);
+  void remove_degraded_replica(const Node& node, PairId pair_id, Time now);
+  void apply_degraded_replica(const Node& node, const DegradedReplica& degraded, Time now);
   void remove_survivor(Task& task, NodeIndex node, Time now);
   void apply_copies(Node& node, const pb::NodeReport& report, Time now);
+  void follow_copies(Node& node, Time now);
+  void unsettle_copy(NodeIndex source, PairId pair_id);
   void apply_progress(Task& task, const pb::CopyReport& copy, Time now);
   void adopt_cutover(Node& node, const pb::CopyReport& copy, Time now);
   void handle_copy_failure(Task& task, pb::CopyReport::State state, Time now);
@@ -78,7 +97,7 @@ class TaskTracker {
   RecoveryQueue& queue_;
   const GrantLedger& ledger_;
   AdmissionPolicy admission_;
-  std::vector<DegradedList> degraded_lists_;   // By NodeIndex.
+  std::deque<NodeReports> reports_;            // By NodeIndex.
   absl::btree_set<NodeIndex> outdated_nodes_;  // Whose missed pairs await an update.
   bool has_changed_ = false;
 };

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <set>
 
+#include "placement/reported_list.h"
+
 namespace bulkhead::placement {
 namespace {
 
@@ -35,22 +37,17 @@ KeptCopy to_candidate(const pb::KeptCopyReport& report) {
   return {PairId(report.volume_id()), report.size_bytes(), report.stored_bytes(), report.content()};
 }
 
-template <typename Copy, typename Reports>
-void replace_copies(const Node& node, std::vector<Copy>& copies, ZoneMap::HolderIndex& holders,
-                    const Reports& reports) {
-  const std::vector<Copy> previous = std::exchange(copies, {});
-  copies.reserve(reports.size());
-  for (const auto& report : reports) copies.push_back(to_candidate(report));
-  if (!std::ranges::is_sorted(copies, {}, &Copy::pair_id))
-    std::ranges::sort(copies, {}, &Copy::pair_id);
-  if (std::ranges::equal(previous, copies, {}, &Copy::pair_id, &Copy::pair_id)) return;
-  for (const Copy& copy : previous) {
-    if (find_by_pair_id(copies, copy.pair_id) == nullptr) holders.erase({copy.pair_id, node.index});
-  }
-  for (const Copy& copy : copies) {
-    if (find_by_pair_id(previous, copy.pair_id) == nullptr)
-      holders.emplace(copy.pair_id, node.index);
-  }
+template <typename Copy, typename Reports, typename OnChange>
+void apply_copies(const Node& node, std::vector<Copy>& copies, ZoneMap::HolderIndex& holders,
+                  const Reports& reports, const RemovedIds* removed_ids, OnChange on_change) {
+  std::vector<Copy> updates;
+  updates.reserve(reports.size());
+  for (const auto& report : reports) updates.push_back(to_candidate(report));
+  apply_list(copies, std::move(updates), removed_ids, [&](const Copy* previous, Copy* current) {
+    if (current == nullptr) holders.erase({previous->pair_id, node.index});
+    if (previous == nullptr) holders.emplace(current->pair_id, node.index);
+    on_change(previous, current);
+  });
 }
 
 void append_holders(const ZoneMap::HolderIndex& index, PairId pair_id,
@@ -69,6 +66,7 @@ NodeIndex ZoneMap::intern_index(NodeId id) {
     nodes_.push_back({.id = id, .index = found->second, .is_impaired = true});
     indexed_spaces_.emplace_back();
     node_states_.emplace_back();
+    member_versions_.emplace_back();
   }
   return found->second;
 }
@@ -81,6 +79,8 @@ Node* ZoneMap::find_node(NodeId id) {
 Node& ZoneMap::describe_node(const pb::NodeDescription& description) {
   Node& node = intern_node(NodeId(description.member().node_id()));
   if (node.description.has_member()) std::erase(server_nodes_[node.server], node.index);
+  if (node.description.member().SerializeAsString() != description.member().SerializeAsString())
+    member_versions_[node.index] = ++member_version_;
   node.description = description;
   node.rack = racks_.intern_name(absl::AsciiStrToLower(description.rack()));
   node.domain = description.domain().empty()
@@ -137,9 +137,11 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   node.is_snapshot_space_low = report.is_snapshot_space_low();
   was_snapshot_space_low_ |= node.is_snapshot_space_low;
   changed_pair_ids_.clear();
-  if (report.has_inventory()) apply_inventory(node, report.inventory(), now);
-  replace_copies(node, node.candidates, candidate_holders_, report.candidates());
-  set_unreachable_nodes(node, intern_nodes(report.unreachable_node_ids()), now);
+  if (report.has_inventory()) apply_inventory(node, report, now);
+  apply_candidates(node, report);
+  if (!report.changes().are_unreachable_nodes_omitted())
+    node.reported_unreachable_nodes = intern_nodes(report.unreachable_node_ids());
+  set_unreachable_nodes(node, node.reported_unreachable_nodes, now);
   node.slow_nodes = intern_nodes(report.slow_node_ids());
   slow_node_detector_.sample_load(node, report, now);
   node.reported_at = now;
@@ -147,54 +149,90 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   index_space(node);
 }
 
-void ZoneMap::apply_inventory(Node& node, const pb::Inventory& inventory, Time now) {
+void ZoneMap::apply_candidates(Node& node, const pb::NodeReport& report) {
+  apply_copies(node, node.candidates, candidate_holders_, report.candidates(),
+               report.has_changes() ? &report.changes().removed_candidate_ids() : nullptr,
+               [&](const Candidate* previous, Candidate* current) {
+                 if (previous != nullptr && previous->is_standby)
+                   node.space.remove_standby(previous->size_bytes, previous->stored_bytes);
+                 if (current != nullptr && current->is_standby)
+                   node.space.add_standby(current->size_bytes, current->stored_bytes);
+                 if (previous != nullptr && current != nullptr)
+                   current->lag_bytes = previous->lag_bytes;
+               });
+}
+
+ReportedReplica ZoneMap::to_replica(const pb::ReplicaReport& report, double default_write_seconds,
+                                    Time now) {
+  const double write_seconds =
+      report.write_period_ms() == 0
+          ? default_write_seconds
+          : std::max(to_seconds(to_duration(report.write_period_ms())), 1.0);
+  ReportedReplica replica{.pair_id = PairId(report.volume_id()),
+                          .epoch = Epoch(report.epoch()),
+                          .size_bytes = report.size_bytes(),
+                          .stored_bytes = report.stored_bytes(),
+                          .peer = intern_index(NodeId(report.peer_node_id())),
+                          .tenant = tenants_.intern_name(report.tenant()),
+                          .writes_per_second = static_cast<float>(
+                              static_cast<double>(report.write_count()) / write_seconds),
+                          .is_primary = report.is_primary()};
+  replica.last_sequence = report.last_sequence();
+  replica.pinned_bytes = report.pinned_bytes();
+  replica.shares_origin = report.shares_origin();
+  replica.rules = PairRules::decode(report.tenant(), report.placement_rules());
+  if (report.write_count() > 0) replica.written_at = now;
+  if (report.is_relayed()) replica.relayed_since = now;
+  return replica;
+}
+
+void ZoneMap::apply_inventory(Node& node, const pb::NodeReport& report, Time now) {
+  const pb::Inventory& inventory = report.inventory();
+  const pb::ReportChanges& changes = report.changes();
+  const auto if_changes = [&](const RemovedIds& ids) {
+    return report.has_changes() ? &ids : nullptr;
+  };
   // The first inventory's write counts cover an unknown time.
   const double elapsed_seconds =
       node.inventory_at ? std::max(to_seconds(now - *node.inventory_at), 1.0) : 10;
   const bool is_first = !std::exchange(node.inventory_at, now);
-  const std::vector<ReportedReplica> previous = std::exchange(node.replicas, {});
-  node.replicas.reserve(inventory.replicas_size());
+  std::vector<ReportedReplica> updates;
+  updates.reserve(inventory.replicas_size());
+  for (const pb::ReplicaReport& replica : inventory.replicas()) {
+    updates.push_back(to_replica(replica, elapsed_seconds, now));
+  }
+  bool has_pair_changed = is_first;
+  const auto follow_change = [&](const ReportedReplica* previous, ReportedReplica* current) {
+    groups_.replace_replica(node.index, previous, current);
+    has_pair_changed |=
+        previous == nullptr || current == nullptr || previous->epoch != current->epoch;
+    if (current == nullptr) return;
+    if (!is_first && (previous == nullptr || previous->peer != current->peer ||
+                      previous->size_bytes != current->size_bytes)) {
+      changed_pair_ids_.push_back(current->pair_id);
+    }
+    if (previous == nullptr) return;
+    if (!current->written_at) current->written_at = previous->written_at;
+    if (current->relayed_since && previous->relayed_since)
+      current->relayed_since = previous->relayed_since;
+  };
+  apply_list(node.replicas, std::move(updates), if_changes(changes.removed_replica_ids()),
+             follow_change);
+  const auto ignore_change = [](const auto* /*previous*/, auto* /*current*/) {};
+  apply_copies(node, node.cached_copies, cache_holders_, inventory.cached_copies(),
+               if_changes(changes.removed_cached_copy_ids()), ignore_change);
+  apply_copies(node, node.kept_copies, kept_copy_holders_, inventory.kept_copies(),
+               if_changes(changes.removed_kept_copy_ids()), ignore_change);
+  if (has_pair_changed) changed_nodes_.insert(node.index);
+  if (has_pair_changed || !report.has_changes()) count_peers(node);
+}
+
+void ZoneMap::count_peers(Node& node) {
   node.peers.clear();
   node.primary_excess = 0;
-  for (const pb::ReplicaReport& replica : inventory.replicas()) {
-    const NodeIndex peer = intern_index(NodeId(replica.peer_node_id()));
-    node.replicas.push_back({.pair_id = PairId(replica.volume_id()),
-                             .epoch = Epoch(replica.epoch()),
-                             .size_bytes = replica.size_bytes(),
-                             .stored_bytes = replica.stored_bytes(),
-                             .peer = peer,
-                             .tenant = tenants_.intern_name(replica.tenant()),
-                             .writes_per_second = static_cast<float>(
-                                 static_cast<double>(replica.write_count()) / elapsed_seconds),
-                             .is_primary = replica.is_primary()});
-    ReportedReplica& added = node.replicas.back();
-    added.last_sequence = replica.last_sequence();
-    added.pinned_bytes = replica.pinned_bytes();
-    added.shares_origin = replica.shares_origin();
-    added.rules = PairRules::decode(replica.tenant(), replica.placement_rules());
-    const ReportedReplica* earlier = find_by_pair_id(previous, added.pair_id);
-    if (!is_first &&
-        (earlier == nullptr || earlier->peer != peer || earlier->size_bytes != added.size_bytes)) {
-      changed_pair_ids_.push_back(added.pair_id);
-    }
-    if (earlier != nullptr) added.written_at = earlier->written_at;
-    if (replica.write_count() > 0) added.written_at = now;
-    if (replica.is_relayed()) {
-      added.relayed_since = earlier != nullptr ? earlier->relayed_since.value_or(now) : now;
-    }
-    node.peers.push_back(peer);
-    node.primary_excess += replica.is_primary() ? 1 : -1;
-  }
-  std::ranges::sort(node.replicas, {}, &ReportedReplica::pair_id);
-  sort_unique(node.peers);
-  groups_.apply_inventory(node, previous);
-  replace_copies(node, node.cached_copies, cache_holders_, inventory.cached_copies());
-  replace_copies(node, node.kept_copies, kept_copy_holders_, inventory.kept_copies());
-  const auto get_key = [](const ReportedReplica& item) {
-    return std::pair(item.pair_id, item.epoch);
-  };
-  if (previous.empty() || !std::ranges::equal(previous, node.replicas, {}, get_key, get_key)) {
-    changed_nodes_.insert(node.index);
+  for (const ReportedReplica& replica : node.replicas) {
+    add_peer(node, replica.peer);
+    node.primary_excess += replica.is_primary ? 1 : -1;
   }
 }
 
@@ -207,7 +245,7 @@ std::vector<NodeIndex> ZoneMap::intern_nodes(
   return indexes;
 }
 
-void ZoneMap::set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now) {
+void ZoneMap::set_unreachable_nodes(Node& node, const std::vector<NodeIndex>& indexes, Time now) {
   if (indexes == node.unreachable_nodes) return;
   for (const NodeIndex index : node.unreachable_nodes) {
     if (std::ranges::binary_search(indexes, index) || !nodes_[index].is_reporting) continue;
@@ -225,7 +263,7 @@ void ZoneMap::set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, 
       derive_health(*end, now);
     }
   }
-  node.unreachable_nodes = std::move(indexes);
+  node.unreachable_nodes = indexes;
 }
 
 // A link counts once for each end that reports it.
@@ -314,6 +352,11 @@ std::vector<NodeIndex> ZoneMap::list_pool_nodes(const Node& node) {
   }
   std::ranges::sort(indexes);
   return indexes;
+}
+
+void ZoneMap::set_candidate_lag(Node& node, PairId pair_id, std::optional<std::uint64_t> bytes) {
+  const auto found = std::ranges::lower_bound(node.candidates, pair_id, {}, &Candidate::pair_id);
+  if (found != node.candidates.end() && found->pair_id == pair_id) found->lag_bytes = bytes;
 }
 
 void ZoneMap::add_peer(Node& node, NodeIndex peer) {

@@ -49,6 +49,7 @@ class ZoneMap {
   void sum_server_bandwidths();
   void set_server_modes(const std::map<std::string, ServerMode>& modes);
 
+  // The changes of `report`, if it has any, must be to the lists that the node has here.
   void apply_report(Node& node, const pb::NodeReport& report, Time now);
   void mark_silent(Node& node, Time now);
   // Call a few times a second. Reports may be `receive_delay` late through no fault of the nodes.
@@ -70,10 +71,16 @@ class ZoneMap {
   void release_space(Node& node, PairId pair_id);
   void set_cleared_volume(const Node& node, PairId pair_id);  // For its whole pool.
   static void add_peer(Node& node, NodeIndex peer);
+  static void set_candidate_lag(Node& node, PairId pair_id, std::optional<std::uint64_t> bytes);
 
   [[nodiscard]] Node& get_node(NodeIndex index) { return nodes_[index]; }
   [[nodiscard]] const Node& get_node(NodeIndex index) const { return nodes_[index]; }
   [[nodiscard]] Node* find_node(NodeId id);
+  // These change with the name or an address of any node, and of that node.
+  [[nodiscard]] std::uint32_t get_member_version() const { return member_version_; }
+  [[nodiscard]] std::uint32_t get_member_version(NodeIndex index) const {
+    return member_versions_[index];
+  }
   // The nodes that share the node's space, and that node itself, sorted.
   [[nodiscard]] std::vector<NodeIndex> list_pool_nodes(const Node& node);
   [[nodiscard]] const std::deque<Node>& get_nodes() const { return nodes_; }
@@ -145,8 +152,12 @@ class ZoneMap {
   using NodeState = std::tuple<bool, bool, bool, bool, bool, ServerMode>;
 
   NodeIndex intern_index(NodeId id);
-  void apply_inventory(Node& node, const pb::Inventory& inventory, Time now);
-  void set_unreachable_nodes(Node& node, std::vector<NodeIndex> indexes, Time now);
+  void apply_candidates(Node& node, const pb::NodeReport& report);
+  ReportedReplica to_replica(const pb::ReplicaReport& report, double default_write_seconds,
+                             Time now);
+  void apply_inventory(Node& node, const pb::NodeReport& report, Time now);
+  static void count_peers(Node& node);
+  void set_unreachable_nodes(Node& node, const std::vector<NodeIndex>& indexes, Time now);
   std::vector<NodeIndex> intern_nodes(const google::protobuf::RepeatedField<std::uint64_t>& ids);
   void derive_health(Node& node, Time now);
   // Also for the other nodes of its pool.
@@ -155,6 +166,8 @@ class ZoneMap {
 
   std::deque<Node> nodes_;
   absl::flat_hash_map<NodeId, NodeIndex> indexes_;
+  std::uint32_t member_version_ = 0;
+  std::vector<std::uint32_t> member_versions_;  // By NodeIndex.
   NameTable racks_;
   NameTable domains_;
   NameTable servers_;

@@ -173,11 +173,18 @@ Pacer* CopyManager::find_remirror_pacer(PairId id) {
   return copy != copies_.end() ? copy->second.find_remirror_pacer() : nullptr;
 }
 
-void CopyManager::fill_report(pb::NodeReport& report) const {
+std::optional<pb::CopyReport> CopyManager::describe_copy(PairId id) const {
+  const auto copy = copies_.find(id);
+  if (copy == copies_.end() || copy->second.is_obsolete()) return std::nullopt;
+  return copy->second.get_report();
+}
+
+std::uint64_t CopyManager::sum_granted_rates() const {
+  std::uint64_t rate = 0;
   for (const auto& [id, copy] : copies_) {
-    if (!copy.is_obsolete()) *report.add_copies() = copy.get_report();
+    if (!copy.is_obsolete()) rate += copy.get_report().bytes_per_second();
   }
-  report.set_copied_bytes_total(context_.copied_bytes);
+  return rate;
 }
 
 }  // namespace bulkhead

@@ -30,7 +30,9 @@ class CopyManager {
   void repeat_proposals();
 
   Pacer* find_remirror_pacer(PairId id);
-  void fill_report(pb::NodeReport& report) const;
+  [[nodiscard]] std::optional<pb::CopyReport> describe_copy(PairId id) const;
+  [[nodiscard]] std::uint64_t get_copied_bytes() const { return context_.copied_bytes; }
+  [[nodiscard]] std::uint64_t sum_granted_rates() const;
 
  private:
   struct Seal {

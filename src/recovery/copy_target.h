@@ -31,7 +31,7 @@ class CopyTarget {
   // Has the chunks of these bad blocks copied again. `replica` is an incomplete candidate.
   void invalidate_blocks(const Replica& replica, const std::vector<std::uint64_t>& offsets);
 
-  void fill_report(pb::NodeReport& report) const;
+  [[nodiscard]] std::optional<pb::CandidateReport> describe_candidate(PairId id) const;
 
  private:
   // The latest BeginCopy owns a candidate, so the writes of two sources never mix.

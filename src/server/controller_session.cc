@@ -7,8 +7,6 @@
 namespace bulkhead {
 namespace {
 
-// Every detach and role swap waits for a heartbeat.
-constexpr double kSustainedHeartbeatRate = 150;
 // A rebuild leaves a volume whose tombstone has been displaced to the operator.
 constexpr int kMaxRememberedTombstoneCount = 1024;
 

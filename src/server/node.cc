@@ -155,6 +155,12 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
           {.addresses = options_.placements, .role = Role::kPlacement, .zone = options_.zone},
           store, replicas_, clients_, describe_node(),
           {.fill_report = std::bind_front(&Node::fill_report, this),
+           .describe_copies =
+               [this](PairId id, PairEntries& entries) {
+                 entries.copy = copies_.describe_copy(id);
+                 entries.candidate = copy_target_.describe_candidate(id);
+               },
+           .get_feature_level = [this] { return controller_.get_feature_level(); },
            .on_grants = std::bind_front(&Node::apply_grants, this),
            .send_to_controller =
                std::bind_front(&ControllerSession::send_placement_message, &controller_),
@@ -323,15 +329,13 @@ void Node::limit_writes(Replica& replica, std::uint64_t bytes_per_second) {
 }
 
 void Node::fill_report(pb::NodeReport& report) {
-  copies_.fill_report(report);
-  copy_target_.fill_report(report);
   rejoin_allowance_.fill_report(report);
   relays_.fill_report(report);
   if (snapshot_source_.is_active())
     report.set_needed_snapshot_rate(options_.bandwidth_bytes_per_second /
                                     kSnapshotBandwidthDivisor);
   report.set_is_snapshot_space_low(replicator_.get_space().is_low());
-  report.set_copied_bytes_total(report.copied_bytes_total() + snapshot_source_.get_sent_bytes());
+  report.set_copied_bytes_total(copies_.get_copied_bytes() + snapshot_source_.get_sent_bytes());
   absl::btree_set<NodeId> unreachable_ids;
   for (const PeerLinks* links : {&peer_links_, &recovery_links_}) {
     for (const NodeId id : links->list_failing_peers()) unreachable_ids.insert(id);

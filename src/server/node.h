@@ -79,6 +79,7 @@ class Node {
   [[nodiscard]] const RelayManager& get_relays() const { return relays_; }
   [[nodiscard]] const Repairer& get_repairer() const { return repairer_; }
   [[nodiscard]] const CopyManager& get_copies() const { return copies_; }
+  [[nodiscard]] const PlacementSession& get_placement_session() const { return placement_; }
   [[nodiscard]] const SnapshotSource& get_snapshot_source() const { return snapshot_source_; }
 
  private:

@@ -7,6 +7,11 @@
 
 namespace bulkhead {
 
+// In messages per second, while there is news all the time. Every detach and role swap waits for a
+// heartbeat.
+inline constexpr double kSustainedHeartbeatRate = 150;
+inline constexpr double kSustainedReportRate = 32;
+
 // Schedules a numbered message at a fixed interval, and earlier (at a bounded rate) when there is
 // news. It remembers the sending times, from which leases and grants are measured.
 class PeriodicSender {

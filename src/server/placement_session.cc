@@ -5,13 +5,8 @@
 namespace bulkhead {
 namespace {
 
-constexpr double kSustainedReportRate = 32;
 // Each sample has this inverse weight in the average round trip.
 constexpr int kRoundTripSmoothing = 8;
-
-// How often an inventory is sent if replicas have changed, and if they have only been written.
-constexpr Duration kChangedInventoryInterval = std::chrono::seconds(1);
-constexpr Duration kWrittenInventoryInterval = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -26,6 +21,7 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
       description_(std::move(description)),
       handlers_(std::move(handlers)),
       started_at_(runtime.get_time()),
+      encoder_(runtime.get_wall_time().time_since_epoch().count() | 1),
       reports_(runtime, store.get_node_id(), kReportInterval, kSustainedReportRate,
                [this](std::uint64_t number) { send_report(number); }),
       link_(runtime, network, std::move(leader),
@@ -62,8 +58,7 @@ void PlacementSession::send_probe() {
 void PlacementSession::begin_session() {
   is_first_report_ = true;
   has_leader_answered_ = false;
-  has_sent_inventory_ = false;
-  has_leader_degraded_list_ = false;
+  encoder_.begin_session(/*has_inventory=*/!is_with_controller_);
   applied_grants_number_ = 0;
   reports_.start();
 }
@@ -76,18 +71,18 @@ void PlacementSession::handle_controller_message(const std::string& serialized) 
     is_with_controller_ = true;
     begin_session();
     link_.start();
-  } else if (is_with_controller_) {
-    message.has_grants() ? apply_grants(message.grants()) : start();
+  } else if (is_with_controller_ && !(message.has_grants() && apply_grants(message.grants()))) {
+    start();
   }
 }
 
 void PlacementSession::update_replica(PairId id) {
-  has_replica_changed_ = true;
+  encoder_.mark_changed(id);
   const Replica* replica = replicas_.find_replica(id);
   update_member_size(id, replica);
   if (replica == nullptr || !replicas_.get_trust().is_trusted(*replica) ||
       !replica->is_degraded()) {
-    if (degraded_replicas_.erase(id) != 0) report_degraded_list();
+    if (degraded_replicas_.erase(id) != 0) reports_.schedule_send();
     return;
   }
   const Urgency urgency{.epoch = replica->get_epoch(),
@@ -95,7 +90,7 @@ void PlacementSession::update_replica(PairId id) {
                         .is_peer_unusable = replica->is_peer_unusable(),
                         .is_relay_possible = handlers_.is_relay_possible(id),
                         .size_bytes = replica->get_stored().size};
-  if (std::exchange(degraded_replicas_[id], urgency) != urgency) report_degraded_list();
+  if (std::exchange(degraded_replicas_[id], urgency) != urgency) reports_.schedule_send();
 }
 
 // A volume can be purged while its replica still waits for space, and then no growth would end
@@ -119,11 +114,6 @@ void PlacementSession::update_member_size(PairId id, const Replica* replica) {
     grown_sizes_[id] = size;
 }
 
-void PlacementSession::report_degraded_list() {
-  has_degraded_list_changed_ = true;
-  reports_.schedule_send();
-}
-
 void PlacementSession::send_report(std::uint64_t number) {
   const Time now = runtime_.get_time();
   pb::NodeToPlacement message;
@@ -139,24 +129,16 @@ void PlacementSession::send_report(std::uint64_t number) {
   if (round_trip_) report.set_round_trip_ms(to_milliseconds(*round_trip_));
   report.set_applied_grants_number(applied_grants_number_);
   report.set_uptime_ms(to_milliseconds(now - started_at_));
-  if (std::exchange(has_degraded_list_changed_, false) || !has_leader_degraded_list_) {
-    for (const auto& [id, urgency] : degraded_replicas_) {
-      const Replica* replica = replicas_.find_replica(id);
-      if (replica != nullptr && replicas_.get_trust().is_trusted(*replica) &&
-          (urgency.has_waiting_writer || !is_with_controller_)) {
-        *report.add_degraded_replicas() = describe_replica(*replica, now);
-      }
-    }
-  } else {
-    report.set_is_degraded_list_omitted(true);
-  }
-  // In a link flap every server's replicas change state, which an inventory need not repeat.
-  if (has_replica_changed_ && now - inventory_sent_at_ >= kChangedInventoryInterval) {
-    has_replica_changed_ = list_inventory_keys() != inventory_keys_;
-  }
-  if (is_inventory_due(now)) add_inventory(report, now);
   if (std::exchange(is_first_report_, false)) *report.mutable_description() = description_;
   handlers_.fill_report(report);
+  if (handlers_.get_feature_level() >= FeatureLevel::kLevel4) encoder_.enable_changes();
+  const auto list_pair_ids = [this] {
+    std::vector<PairId> ids;
+    for (const auto& [id, replica] : replicas_.get_replicas()) ids.push_back(id);
+    return ids;
+  };
+  encoder_.encode_report({std::bind_front(&PlacementSession::describe_pair, this), list_pair_ids},
+                         report, now);
   if (!is_with_controller_) {
     link_.send(message);
     link_.expect_frame();
@@ -176,56 +158,35 @@ pb::KeptCopyReport::Content PlacementSession::classify_kept_copy(const Replica& 
              : pb::KeptCopyReport::RELEASABLE;
 }
 
-std::vector<PlacementSession::InventoryKey> PlacementSession::list_inventory_keys() const {
-  std::vector<InventoryKey> keys;
-  for (const auto& [id, replica] : replicas_.get_replicas()) {
-    if (replicas_.get_trust().has_no_known_loss(replica))
-      keys.emplace_back(id, replica.get_epoch(), replica.get_stored().size);
-    if (replica.is_cached()) keys.emplace_back(id, Epoch(), 0);
-    if (replica.is_former_member()) keys.emplace_back(id, Epoch(), 1 + classify_kept_copy(replica));
-  }
-  return keys;
+void PlacementSession::describe_pair(PairId id, ReportEncoder::Section section,
+                                     PairEntries& entries) const {
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr) return;
+  if (section == ReportEncoder::Section::kInventory) return describe_inventory(*replica, entries);
+  entries.degraded_replica = describe_degraded_replica(*replica, runtime_.get_time());
+  handlers_.describe_copies(id, entries);
 }
 
-// During a takeover, every node tries the standby several times, and it need not parse them all.
-bool PlacementSession::is_inventory_due(Time now) const {
-  if (is_with_controller_) return false;
-  if (!has_sent_inventory_) return has_leader_answered_;
-  const Duration age = now - inventory_sent_at_;
-  return (has_replica_changed_ && age >= kChangedInventoryInterval) ||
-         (store_.get_durable_position() != inventory_position_ && age >= kWrittenInventoryInterval);
-}
-
-void PlacementSession::add_inventory(pb::NodeReport& report, Time now) {
-  pb::Inventory& inventory = *report.mutable_inventory();
-  for (auto& [id, replica] : replicas_.get_replicas()) {
-    if (replica.is_former_member()) {
-      pb::KeptCopyReport& copy = *inventory.add_kept_copies();
-      copy.set_volume_id(id);
-      copy.set_size_bytes(replica.get_stored().size);
-      copy.set_stored_bytes(store_.get_stored_bytes(id));
-      copy.set_content(classify_kept_copy(replica));
-    }
-    if (!replicas_.get_trust().has_no_known_loss(replica)) continue;
-    *inventory.add_replicas() = describe_replica(replica, now);
-    replica.get_load().write_count = 0;
+void PlacementSession::describe_inventory(const Replica& replica, PairEntries& entries) const {
+  const PairId id = replica.get_id();
+  if (replica.is_former_member()) {
+    pb::KeptCopyReport& copy = entries.kept_copy.emplace();
+    copy.set_volume_id(id);
+    copy.set_size_bytes(replica.get_stored().size);
+    copy.set_stored_bytes(store_.get_stored_bytes(id));
+    copy.set_content(classify_kept_copy(replica));
   }
-  for (const PairId id : replicas_.get_space().get_cached_ids()) {
-    const Replica& replica = *replicas_.find_replica(id);
-    pb::CachedCopyReport& copy = *inventory.add_cached_copies();
+  if (replicas_.get_trust().has_no_known_loss(replica)) entries.replica = describe_replica(replica);
+  if (replica.is_cached()) {
+    pb::CachedCopyReport& copy = entries.cached_copy.emplace();
     copy.set_volume_id(id);
     copy.set_size_bytes(replica.get_stored().size);
     copy.set_stored_bytes(store_.get_stored_bytes(id));
     copy.set_watermark(replica.get_watermarks().get_highest());
   }
-  has_sent_inventory_ = true;
-  has_replica_changed_ = false;
-  inventory_keys_ = list_inventory_keys();
-  inventory_position_ = store_.get_durable_position();
-  inventory_sent_at_ = now;
 }
 
-pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Time now) const {
+pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica) const {
   pb::ReplicaReport report;
   report.set_volume_id(replica.get_id());
   report.set_epoch(replica.get_epoch());
@@ -242,11 +203,19 @@ pb::ReplicaReport PlacementSession::describe_replica(const Replica& replica, Tim
   if (replica.get_config().has_placement_rules()) {
     *report.mutable_placement_rules() = replica.get_config().placement_rules();
   }
-  if (!replica.is_degraded()) return report;
+  return report;
+}
+
+std::optional<pb::ReplicaReport> PlacementSession::describe_degraded_replica(const Replica& replica,
+                                                                             Time now) const {
+  if (!replicas_.get_trust().is_trusted(replica) || !replica.is_degraded()) return std::nullopt;
+  const std::optional<Time> arrival = clients_.get_writer_arrival(replica);
+  if (is_with_controller_ && !arrival) return std::nullopt;
+  pb::ReplicaReport report = describe_replica(replica);
   report.set_degraded_ms(to_milliseconds(now - *replica.get_degraded_at()));
   report.set_is_peer_unusable(replica.is_peer_unusable());
   report.set_is_unpaired_since_start(!replica.has_paired_since_start());
-  if (const std::optional<Time> arrival = clients_.get_writer_arrival(replica)) {
+  if (arrival) {
     report.set_has_waiting_writer(true);
     report.set_is_relay_possible(handlers_.is_relay_possible(replica.get_id()));
     report.set_writer_wait_ms(to_milliseconds(now - *arrival));
@@ -263,12 +232,18 @@ void PlacementSession::handle_frame(const Frame& frame) {
   if (!message.has_grants()) return;
   link_.reset_backoff();
   if (!std::exchange(has_leader_answered_, true)) link_.keep_spare_connections();
-  apply_grants(message.grants());
+  if (!apply_grants(message.grants()))
+    link_.reconnect(absl::InternalError("the grants are changes to an unknown message"));
 }
 
-void PlacementSession::apply_grants(const pb::Grants& grants) {
+bool PlacementSession::apply_grants(const pb::Grants& grants) {
+  const std::optional<GrantDecoder::Difference> difference = grants_.apply_grants(grants);
+  if (!difference) return false;
+  // Any Grants may start a copy whose grant was void before.
+  for (const PairId id : difference->pair_ids) encoder_.mark_recovery_changed(id);
+  for (const auto& [id, grant] : grants_.get_copy_grants()) encoder_.mark_recovery_changed(id);
   const std::optional<Time> sent_at = reports_.find_sending_time(grants.report_number());
-  handlers_.on_grants(grants, sent_at ? *sent_at + kGrantTerm : Time::min());
+  handlers_.on_grants(grants_.expand_grants(grants), sent_at ? *sent_at + kGrantTerm : Time::min());
   if (sent_at && grants.has_report_age_ms()) {
     const Duration sample =
         std::max(Duration::zero(), runtime_.get_time() - *sent_at -
@@ -277,19 +252,9 @@ void PlacementSession::apply_grants(const pb::Grants& grants) {
     round_trip_ = average + (sample - average) / kRoundTripSmoothing;
   }
   applied_grants_number_ = grants.number();
-  has_leader_degraded_list_ = grants.has_degraded_list();
-
-  // Placement reuses a rate that it has taken back only once the node confirms.
-  std::map<PairId, std::uint64_t> rates;
-  for (const pb::CopyGrant& grant : grants.copies()) {
-    rates[PairId(grant.volume_id())] = grant.bytes_per_second();
-  }
-  const bool is_any_rate_lowered = std::ranges::any_of(granted_rates_, [&](const auto& old) {
-    const auto found = rates.find(old.first);
-    return found == rates.end() || found->second < old.second;
-  });
-  granted_rates_ = std::move(rates);
-  if (is_any_rate_lowered) reports_.schedule_send();
+  const bool is_full_report_due = encoder_.apply_grants(grants);
+  if (is_full_report_due || difference->is_any_rate_lowered) reports_.schedule_send();
+  return true;
 }
 
 }  // namespace bulkhead

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <map>
-#include <tuple>
 #include <vector>
 
+#include "protocol/feature_level.h"
+#include "protocol/grant_decoder.h"
 #include "protocol/leader_link.h"
-#include "protocol/recovery.pb.h"
+#include "protocol/report_encoder.h"
 #include "replication/replica_table.h"
 #include "server/client_service.h"
 #include "server/periodic_sender.h"
@@ -16,8 +17,12 @@ namespace bulkhead {
 class PlacementSession {
  public:
   struct Handlers {
-    // Adds what the node's other services know: copies, candidates, peers and counters.
+    // Adds what the node's other services know: peers and counters.
     absl::AnyInvocable<void(pb::NodeReport&)> fill_report;
+    // Sets the pair's copy and candidate.
+    absl::AnyInvocable<void(PairId, PairEntries&) const> describe_copies;
+    absl::AnyInvocable<FeatureLevel()> get_feature_level;
+    // The Grants list all copies.
     absl::AnyInvocable<void(const pb::Grants&, Time expires_at)> on_grants;
     // Sends a serialized NodeToPlacement, or returns false without a controller session.
     absl::AnyInvocable<bool(std::string)> send_to_controller;
@@ -36,6 +41,8 @@ class PlacementSession {
   void update_replica(PairId id);
   void apply_update(const pb::ConfigUpdate& update);
   void schedule_report() { reports_.schedule_send(); }
+  // What reports say of the pair at present.
+  void describe_pair(PairId id, ReportEncoder::Section section, PairEntries& entries) const;
 
  private:
   // What placement reacts to in a degraded replica's report.
@@ -48,21 +55,18 @@ class PlacementSession {
     bool operator==(const Urgency&) const = default;
   };
 
-  // What an inventory says of a replica besides its writes. The epoch determines the members.
-  using InventoryKey = std::tuple<PairId, Epoch, std::uint64_t /*size*/>;
-
   void send_probe();
   void begin_session();
   void update_member_size(PairId id, const Replica* replica);
-  void report_degraded_list();
   void send_report(std::uint64_t number);
   [[nodiscard]] pb::KeptCopyReport::Content classify_kept_copy(const Replica& replica) const;
-  [[nodiscard]] std::vector<InventoryKey> list_inventory_keys() const;
-  [[nodiscard]] bool is_inventory_due(Time now) const;
-  void add_inventory(pb::NodeReport& report, Time now);
-  [[nodiscard]] pb::ReplicaReport describe_replica(const Replica& replica, Time now) const;
+  void describe_inventory(const Replica& replica, PairEntries& entries) const;
+  [[nodiscard]] pb::ReplicaReport describe_replica(const Replica& replica) const;
+  [[nodiscard]] std::optional<pb::ReplicaReport> describe_degraded_replica(const Replica& replica,
+                                                                           Time now) const;
   void handle_frame(const Frame& frame);
-  void apply_grants(const pb::Grants& grants);
+  // Returns false if the session must end.
+  bool apply_grants(const pb::Grants& grants);
 
   Runtime& runtime_;
   Store& store_;
@@ -79,16 +83,10 @@ class PlacementSession {
   bool is_with_controller_ = false;
   bool is_first_report_ = true;
   bool has_leader_answered_ = false;
-  bool has_sent_inventory_ = false;  // To this leader.
-  bool has_replica_changed_ = false;
-  bool has_degraded_list_changed_ = false;  // Since it was last sent.
-  bool has_leader_degraded_list_ = false;
-  std::vector<InventoryKey> inventory_keys_;
-  std::uint64_t inventory_position_ = 0;
-  Time inventory_sent_at_;
   std::optional<Duration> round_trip_;
   std::uint64_t applied_grants_number_ = 0;
-  std::map<PairId, std::uint64_t> granted_rates_;
+  ReportEncoder encoder_;
+  GrantDecoder grants_;
   PeriodicSender reports_;
   LeaderLink link_;
 };

@@ -99,3 +99,7 @@ add_model_controls(credits MACROS HAS_SNAPSHOTS=1 BUGS
 add_model_test(pool two_shards holds)
 add_model_controls(pool BUGS SHRINK_QUOTA_BEFORE_CHECKPOINT QUOTA_OMITS_CREDIT QUOTA_KEEPS_SIZE
                    PROMOTE_WITHOUT_ROWS NO_EVICTION_FOR_CREDIT PIN_WITH_HEAD_CREDIT)
+
+add_model_test(reports two_leaders holds)
+add_model_controls(reports BUGS IGNORE_GAP ACCEPT_OLD_REPORT ACCEPT_WITHOUT_BASE
+                   DROP_UNACKNOWLEDGED_CHANGES IGNORE_STREAM_ID)

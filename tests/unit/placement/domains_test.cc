@@ -149,6 +149,7 @@ TEST_F(DomainsTest, WritersRecoverWithinTheLastDomainAndSpreadAgainByDeltas) {
 
 TEST_F(DomainsTest, FullZoneSpreadsOnceItIsLabeledWithOneMoveForEachPair) {
   options_.domain_count = 0;
+  options_.policy.rebalance_gap = 1;  // Moves for the balance of space would count too.
   auto& zone = create_zone();
   create_volumes(530, kGiB);
   EXPECT_EQ(get_status().domain_count(), 0);

@@ -238,7 +238,7 @@ TEST_F(SchedulerTest, ProbingCopyGetsFullRateOnceItsTargetAnswers) {
             std::min(kBandwidth, get_rate_within(scheduler_.get_limits().zone_peak_rate)));
 }
 
-TEST_F(SchedulerTest, OmittedListKeepsTheTasksUntilTheNodeFallsSilent) {
+TEST_F(SchedulerTest, OmittedListKeepsTheTasksAlsoAfterADisconnection) {
   degrade_volume(true);
   run_for(milliseconds(100));
   EXPECT_TRUE(scheduler_.issue_grants(0, 1, now_).has_degraded_list());
@@ -248,7 +248,10 @@ TEST_F(SchedulerTest, OmittedListKeepsTheTasksUntilTheNodeFallsSilent) {
   EXPECT_GT(get_granted_rate(), 0);
   scheduler_.handle_disconnect(0, now_);
   run_for(seconds(1));
-  EXPECT_FALSE(scheduler_.issue_grants(0, 1, now_).has_degraded_list());
+  EXPECT_GT(get_granted_rate(), 0);
+  reports_[0].set_is_degraded_list_omitted(false);
+  run_for(seconds(1));
+  EXPECT_EQ(get_granted_rate(), 0);
 }
 
 TEST_F(SchedulerTest, RefusesResizeThatFitsOnlyWithoutTheUnreportedOne) {

@@ -43,6 +43,7 @@ TEST(SpaceAccountTest, CountsStandbyAsFree) {
   candidate.set_size_bytes(40);
   candidate.set_is_standby(true);
   account.apply_report(report, {});
+  account.add_standby(40, 0);
   EXPECT_EQ(account.get_free_bytes(), 95);
   EXPECT_EQ(account.get_standby_bytes(), 40);
 }
