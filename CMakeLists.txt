@@ -18,6 +18,7 @@ endif()
 
 include(CTest)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_header.cmake)
 include(cmake/targets.cmake)
 
 file(GLOB component_files CONFIGURE_DEPENDS src/*/CMakeLists.txt)

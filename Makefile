@@ -11,6 +11,7 @@ EXCLUSIVE_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 1 : $(JOBS) / 4 )))
 UNITY_BUILD ?= OFF
 BUILD_DIRECTORY ?= build
 SANITIZE_DIRECTORY := $(BUILD_DIRECTORY)-sanitize
+DEV_DIRECTORY := $(BUILD_DIRECTORY)-dev
 # The commits of versions 0.2.0 and 0.3.0, from which a zone must be able to upgrade.
 RELEASE_COMMITS := 48ff492 9ba5358
 export BULKHEAD_BUILD_DIRECTORY := $(BUILD_DIRECTORY)
@@ -25,7 +26,7 @@ TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
                          $(filter-out $(call list_files,test_*.py),$(call list_files,*.py)))
 
 .NOTPARALLEL:
-.PHONY: bench build build-all build-releases demo test lint lint-python lint-format lint-tidy lint-names \
+.PHONY: bench build build-all build-releases check demo test lint lint-python lint-format lint-tidy lint-names \
         format package scenario test-concurrent test-exclusive build-sanitize test-sanitize \
         test-delayed install-build-packages install-test-packages clean
 
@@ -54,6 +55,13 @@ demo: build
 SIZE ?= small
 scenario: build-all
 	$(PYTHON) -m scenarios $(NAME) --size $(SIZE) $(OPTIONS)
+
+# Builds, lints and tests what differs from the commit BASE.
+BASE ?= HEAD
+check: install-test-packages lint-format lint-python lint-names
+	$(CONFIGURE) dev -B $(DEV_DIRECTORY)
+	BULKHEAD_BUILD_DIRECTORY=$(DEV_DIRECTORY) $(PYTHON) tools/check_changes.py --base $(BASE) \
+	  --build-directory $(DEV_DIRECTORY) --jobs $(JOBS)
 
 test: test-concurrent test-exclusive
 
@@ -103,9 +111,11 @@ lint-python: install-test-packages
 	$(PYTHON) -m mypy $(TYPED_PYTHON_SOURCES)
 
 # Needs the compilation database and the generated protobuf headers.
+TIDY_SOURCES ?= $(shell jq -r '[.[].file | select(endswith(".pb.cc") | not)] | unique[]' \
+                  $(BUILD_DIRECTORY)/compile_commands.json)
 lint-tidy: install-test-packages build
-	@jq -r '[.[].file | select(endswith(".pb.cc") | not)] | unique[]' $(BUILD_DIRECTORY)/compile_commands.json | \
-	  xargs -d '\n' -n 1 -P $(JOBS) clang-tidy -p $(BUILD_DIRECTORY) --quiet \
+	@printf '%s\n' $(TIDY_SOURCES) | \
+	  xargs -n 1 -P $(JOBS) clang-tidy -p $(BUILD_DIRECTORY) --quiet \
 	  --extra-arg=-fno-caret-diagnostics --extra-arg=-Wno-unknown-warning-option
 
 format:
@@ -121,4 +131,4 @@ install-test-packages:
 	@tools/install-packages packages.txt packages-test.txt
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) $(SANITIZE_DIRECTORY)
+	rm -rf $(BUILD_DIRECTORY) $(SANITIZE_DIRECTORY) $(DEV_DIRECTORY)

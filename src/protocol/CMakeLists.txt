@@ -7,8 +7,9 @@ foreach(proto_file IN LISTS proto_files)
   add_custom_command(
     OUTPUT ${output}.cc ${output}.h
     COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=${generated_directory}
-            ${proto_file}
-    DEPENDS ${proto_files})
+            --dependency_out=${output}.d ${proto_file}
+    DEPENDS ${proto_file}
+    DEPFILE ${output}.d)
   list(APPEND generated_sources ${output}.cc)
 endforeach()
 

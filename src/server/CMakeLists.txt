@@ -1,2 +1,3 @@
-bulkhead_add_component(server DEPENDS bulkhead_recovery bulkhead_daemon
+bulkhead_add_component(server TEST_SHARD_COUNT 6
+                       DEPENDS bulkhead_recovery bulkhead_daemon
                        TEST_DEPENDS bulkhead_client bulkhead_sim)
