@@ -43,6 +43,8 @@ struct Operation {
   std::shared_ptr<DiskState> disk;
   Kind kind = Kind::kFlush;
   int flags = 0;
+  bool needs_flush =
+      false;  // A durable write without RWF_DSYNC becomes a flush once it is written.
   std::uint64_t offset = 0;  // Of the remaining bytes, in the file.
   std::size_t remaining_size = 0;
   std::vector<Buffer> buffers;
@@ -152,6 +154,10 @@ void handle_result(std::unique_ptr<Operation> operation, int result) {
   if (operation->remaining_size > 0) return start_operation(std::move(operation));
   operation->buffers.clear();
   if (operation->kind == Operation::Kind::kRead) return operation->completion({});
+  if (std::exchange(operation->needs_flush, false)) {
+    operation->kind = Operation::Kind::kFlush;
+    return start_operation(std::move(operation));
+  }
   complete_write(std::move(operation));
 }
 
@@ -309,9 +315,12 @@ class FileDisk final : public Disk {
     }
     BULKHEAD_CHECK(offset % kBlockSize == 0 && offset <= get_size() && size <= get_size() - offset,
                    "offset={} size={} disk size={}", offset, size, get_size());
+    // With RWF_DSYNC, ENOSPC may be the result of the flush, which can have dropped earlier writes
+    // and must not be repeated (journal/no-space-from-a-durable-write.md).
+    const bool needs_flush = flags == RWF_DSYNC && state_->waits_for_space && !is_in_memory();
     start_operation(std::make_unique<Operation>(
-        Operation{state_, kind, flags, range_.offset + offset, size, std::move(buffers),
-                  std::move(vectors), std::move(completion)}));
+        Operation{state_, kind, needs_flush ? 0 : flags, needs_flush, range_.offset + offset, size,
+                  std::move(buffers), std::move(vectors), std::move(completion)}));
   }
 
   std::shared_ptr<DiskState> state_;
