@@ -11,8 +11,8 @@ namespace {
 
 constexpr Duration kIdleTimeout = std::chrono::seconds(10);
 // A checkpoint that cannot read a page replaces it with error markers, which a transient error
-// should not cause.
-constexpr int kMaxReadAttempts = 4;
+// should not cause. The attempts alternate between the page's two copies.
+constexpr int kMaxReadAttempts = 8;
 
 }  // namespace
 
@@ -41,22 +41,25 @@ void ChecksumCache::load_page(std::uint32_t page, Completion completion) {
 
 void ChecksumCache::read_page(std::uint32_t page, int attempt) {
   const Buffer content = Buffer::allocate(kBlockSize);
-  disk_.read(directory_.get_slot_offset(page, directory_.get_slot(page)), content,
-             [this, page, attempt, content](const Status& status) {
-               if (!status.ok() && attempt < kMaxReadAttempts) return read_page(page, attempt + 1);
-               finish_load(page, content, status);
-             });
+  const std::uint64_t offset = attempt % 2 == 1
+                                   ? directory_.get_slot_offset(page, directory_.get_slot(page))
+                                   : directory_.get_unused_slot_offset(page);
+  disk_.read(offset, content, [this, page, attempt, content](const Status& status) {
+    if (status.ok() && directory_.verify_page(page, content.as_string_view()))
+      return finish_load(page, content);
+    attempt < kMaxReadAttempts ? read_page(page, attempt + 1) : finish_load(page, {});
+  });
 }
 
-void ChecksumCache::finish_load(std::uint32_t page, const Buffer& bytes, const Status& status) {
+void ChecksumCache::finish_load(std::uint32_t page, const Buffer& bytes) {
   static_assert(kErrorMarker == 0);
   ChecksumPage content{};
-  if (status.ok() && directory_.verify_page(page, bytes.as_string_view())) {
+  if (!bytes.empty()) {
     std::memcpy(content.data(), bytes.data(), sizeof(content));
     insert_page(page, content, false);
   } else {
-    spdlog::warn("checksum page {} is {}; its blocks need repair", page,
-                 status.ok() ? "corrupt" : "unreadable");
+    spdlog::warn(
+        "both copies of checksum page {} are corrupt or unreadable; its blocks need repair", page);
   }
   const auto lifetime = disk_.get_lifetime();
   auto load = loads_.extract(page);

@@ -43,7 +43,8 @@ class ChecksumCache {
   using EntryList = std::list<Entry>;
 
   void read_page(std::uint32_t page, int attempt);
-  void finish_load(std::uint32_t page, const Buffer& bytes, const Status& status);
+  // `bytes` is empty if the page is lost.
+  void finish_load(std::uint32_t page, const Buffer& bytes);
   void insert_page(std::uint32_t page, const ChecksumPage& content, bool is_pinned);
   void evict_pages(std::size_t page_limit);
   void start_idle_timer();

@@ -58,6 +58,8 @@ void MetadataScrubber::run_step() {
       return verify_array_blocks();
     case Area::kTable:
       return verify_table_pages();
+    case Area::kChecksums:
+      return verify_checksum_pages();
     case Area::kNone:
       return;
   }
@@ -122,30 +124,57 @@ void MetadataScrubber::verify_array_blocks() {
               });
 }
 
-void MetadataScrubber::verify_table_pages() {
-  const PageDirectory& directory = state_.table_directory;
+bool MetadataScrubber::verify_pages(const PageDirectory& directory, PageHandler on_damage) {
   const std::uint32_t first = next_block_;
   std::vector<PageDirectory::Entry> entries;
   for (; next_block_ < directory.get_page_count() && entries.size() < kScrubStepBlockCount;
        ++next_block_) {
     entries.push_back(directory.get_entry(next_block_));
   }
-  if (entries.empty()) return advance_to(Area::kNone);
+  if (entries.empty()) return false;
+  auto verify_copies = [&directory, first, entries,
+                        on_damage = std::move(on_damage)](const Copies& copies) mutable {
+    for (std::uint32_t i = 0; i < entries.size(); ++i) {
+      const std::uint32_t page = first + i;
+      const Copies page_copies{copies[0].slice(i * kBlockSize, kBlockSize),
+                               copies[1].slice(i * kBlockSize, kBlockSize)};
+      if (directory.contains(page) && directory.get_entry(page) == entries[i] &&
+          !std::ranges::all_of(page_copies, [&](const Buffer& copy) {
+            return directory.verify_page(page, copy.as_string_view());
+          })) {
+        on_damage(page, page_copies);
+      }
+    }
+  };
   read_copies({directory.get_slot_offset(first, 0), directory.get_slot_offset(first, 1)},
-              entries.size() * kBlockSize,
-              [this, &directory, first, entries](const Copies& copies) {
-                for (std::uint32_t i = 0; i < entries.size(); ++i) {
-                  const std::uint32_t page = first + i;
-                  if (!directory.contains(page) || directory.get_entry(page) != entries[i] ||
-                      std::ranges::all_of(copies, [&](const Buffer& copy) {
-                        return directory.verify_page(page, view_block(copy, i));
-                      })) {
-                    continue;
-                  }
-                  state_.table.request_rewrite(page);
-                  report_damage(fmt::format("page {} of the chunk table", page));
-                }
-              });
+              entries.size() * kBlockSize, std::move(verify_copies));
+  return true;
+}
+
+void MetadataScrubber::verify_table_pages() {
+  const auto rewrite_page = [this](std::uint32_t page, const Copies&) {
+    state_.table.request_rewrite(page);
+    report_damage(fmt::format("page {} of the chunk table", page));
+  };
+  if (!verify_pages(state_.table_directory, rewrite_page)) advance_to(Area::kChecksums);
+}
+
+// A page that a crash interrupted, or that format 4 stored, also has one copy, so none is logged.
+void MetadataScrubber::verify_checksum_pages() {
+  const PageDirectory& directory = state_.checksum_directory;
+  const auto restore_copy = [this, &directory](std::uint32_t page, const Copies& copies) {
+    for (const std::uint32_t slot : {0, 1}) {
+      if (!directory.verify_page(page, copies.at(slot).as_string_view())) continue;
+      state_.second_copies[directory.get_slot_offset(page, 1 - slot)] =
+          Buffer::copy_from(copies.at(slot).as_span());
+      ++repaired_page_count_;
+      request_checkpoint_();
+    }
+  };
+  if (verify_pages(directory, restore_copy)) return;
+  if (const std::uint64_t count = std::exchange(repaired_page_count_, 0); count > 0)
+    spdlog::info("restored the missing or damaged second copies of {} checksum pages", count);
+  advance_to(Area::kNone);
 }
 
 void MetadataScrubber::read_copies(std::array<std::uint64_t, 2> offsets, std::uint64_t size,

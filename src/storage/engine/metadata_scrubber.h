@@ -15,8 +15,9 @@ namespace bulkhead::storage {
 
 // Verifies both copies of the metadata that only a start reads: the superblock, the manifest and
 // the chunk table. The store has all of it in memory, so the next checkpoint replaces what is
-// damaged. A read begins only between checkpoints, when the copies agree, and its result is ignored
-// for whatever a checkpoint has replaced meanwhile.
+// damaged. It does the same for a checksum page, from that page's other copy. A read begins only
+// between checkpoints, when the copies agree, and its result is ignored for whatever a checkpoint
+// has replaced meanwhile.
 class MetadataScrubber {
  public:
   // `request_checkpoint` must cause one even if the store is idle.
@@ -29,7 +30,14 @@ class MetadataScrubber {
   void finish_checkpoint();
 
  private:
-  enum class Area : std::uint8_t { kNone, kSuperblock, kManifestRoot, kManifestArrays, kTable };
+  enum class Area : std::uint8_t {
+    kNone,
+    kSuperblock,
+    kManifestRoot,
+    kManifestArrays,
+    kTable,
+    kChecksums
+  };
   // A copy that is unreadable is all zeros.
   using Copies = std::array<Buffer, 2>;
 
@@ -39,7 +47,12 @@ class MetadataScrubber {
   void verify_superblock();
   void verify_manifest_root();
   void verify_array_blocks();
+  // Receives a page with a damaged copy, and both copies.
+  using PageHandler = absl::AnyInvocable<void(std::uint32_t, const Copies&)>;
+  // Returns false, and does nothing, after the last page.
+  bool verify_pages(const PageDirectory& directory, PageHandler on_damage);
   void verify_table_pages();
+  void verify_checksum_pages();
   void read_copies(std::array<std::uint64_t, 2> offsets, std::uint64_t size,
                    absl::AnyInvocable<void(const Copies&)> verify_copies);
   [[nodiscard]] bool has_checkpoint_begun(std::uint64_t generation) const;
@@ -52,7 +65,8 @@ class MetadataScrubber {
   Timer timer_;
   Area area_ = Area::kNone;
   std::size_t array_index_ = 0;
-  std::uint32_t next_block_ = 0;  // Of that array, or of the table.
+  std::uint32_t next_block_ = 0;           // Of that array, or of the pages.
+  std::uint64_t repaired_page_count_ = 0;  // The checksum pages of this pass.
   bool is_step_due_ = false;
 };
 

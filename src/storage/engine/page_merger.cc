@@ -196,9 +196,12 @@ void PageMerger::replace_checksum_page(std::size_t first_row, std::size_t end_ro
     for (const Block& block : rows_[i].blocks) checksums[block.index] = block.checksum;
     rows_[i].checksums = checksums;
   }
-  page_writes_.push_back(
-      {checksums_.replace_page(rows_[first_row].index / kRowsPerChecksumPage, page),
-       Buffer::copy_from(view_bytes(page))});
+  const std::uint32_t page_index = rows_[first_row].index / kRowsPerChecksumPage;
+  const std::uint64_t offset = checksums_.replace_page(page_index, page);
+  const Buffer data = Buffer::copy_from(view_bytes(page));
+  page_writes_.push_back({offset, data});
+  state_.second_copies.erase(offset);  // A scrub's repair of the earlier content.
+  state_.second_copies[state_.checksum_directory.get_unused_slot_offset(page_index)] = data;
 }
 
 void PageMerger::read_sources(std::span<const Source> sources, int attempt) {

@@ -50,15 +50,19 @@ class MetadataDamageTest : public testing::Test {
     return geometry_.get_table_offset() + slot * geometry_.get_table_page_count() * kBlockSize;
   }
 
+  [[nodiscard]] std::uint64_t get_checksum_slot_offset(std::uint64_t slot) const {
+    return geometry_.get_checksum_offset() +
+           slot * geometry_.get_checksum_page_count() * kBlockSize;
+  }
+
   Geometry geometry_ = Geometry::compute(kChunkCount * kChunkSize);
   SimulatedStore store_{geometry_.capacity};
   std::vector<std::string> losses_;
 };
 
-TEST_F(MetadataDamageTest, NoBlockCostsMoreThanOneChecksumPageCovers) {
+TEST_F(MetadataDamageTest, NoSingleBlockOfMetadataCostsData) {
   store_.lose_power();
   const sim::Medium::Image image = store_.medium.get_image();
-  std::uint64_t total_lost_count = 0;
   for (const auto& [offset, block] : image) {
     const bool is_log = offset >= kSuperblockAreaSize && offset < geometry_.get_manifest_offset(0);
     if (is_log || offset >= geometry_.get_extent_offset(0)) continue;
@@ -67,13 +71,45 @@ TEST_F(MetadataDamageTest, NoBlockCostsMoreThanOneChecksumPageCovers) {
       store_.medium.restore(image);
       is_unreadable ? store_.medium.make_unreadable(offset) : zero_block(offset);
       ASSERT_TRUE(store_.open().ok()) << offset;
-      const std::uint64_t lost_count = count_lost_chunks(kBadBlock);
-      EXPECT_LE(lost_count, offset < geometry_.get_checksum_offset() ? 0 : kRowsPerChecksumPage)
-          << offset;
-      total_lost_count += lost_count;
+      EXPECT_EQ(count_lost_chunks(kBadBlock), 0) << offset;
     }
   }
-  EXPECT_EQ(total_lost_count, 2 * kChunkCount);
+}
+
+TEST_F(MetadataDamageTest, BothCopiesOfAChecksumPageCostOnlyItsBlocks) {
+  store_.lose_power();
+  for (const std::uint64_t slot : {0, 1}) zero_block(get_checksum_slot_offset(slot));
+  ASSERT_TRUE(store_.open().ok());
+  EXPECT_EQ(count_lost_chunks(kBadBlock), kRowsPerChecksumPage);
+}
+
+TEST_F(MetadataDamageTest, ScrubRestoresEitherCopyOfAChecksumPage) {
+  for (const std::uint64_t slot : {0, 1, 1, 0}) {
+    zero_block(get_checksum_slot_offset(slot));
+    store_->scrub_metadata();
+    store_.run_until_idle();
+    ASSERT_TRUE(store_.restart().ok());
+    const sim::Medium::Image image = store_.medium.get_image();
+    zero_block(get_checksum_slot_offset(1 - slot));
+    EXPECT_EQ(count_lost_chunks(kBadBlock), 0) << slot;
+    store_.lose_power();
+    store_.medium.restore(image);
+    ASSERT_TRUE(store_.open().ok());
+  }
+}
+
+TEST_F(MetadataDamageTest, RestoredChecksumPageDoesNotReplaceALaterOne) {
+  for (Tag round = 0; round < 40; ++round) {
+    zero_block(get_checksum_slot_offset(round % 2));
+    store_->scrub_metadata();
+    store_.world.run_for(round * std::chrono::milliseconds(20));
+    store_.write(kId, kBlockSize, {1000 + round});
+    store_.run_until_idle();
+    ASSERT_TRUE(store_.restart().ok());
+    const sim::Medium::Image& image = store_.medium.get_image();
+    EXPECT_EQ(*image.at(get_checksum_slot_offset(0)), *image.at(get_checksum_slot_offset(1)));
+    ASSERT_EQ(store_.read(kId, 0, 2), (Tags{1, 1000 + round}));
+  }
 }
 
 TEST_F(MetadataDamageTest, OpeningRestoresADamagedCopy) {

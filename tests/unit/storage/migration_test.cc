@@ -225,6 +225,55 @@ TEST(MigrationTest, SurvivesPowerLossAtEveryOperationOfTheFirstWritesAndCheckpoi
   EXPECT_EQ(find_migration_violation(MigrationWorkload::kOpenAndOverwrite, 2), "");
 }
 
+class ChecksumUpgradeTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    store_.medium.restore(fixture_.image);
+    ASSERT_TRUE(store_.open().ok());
+    store_.run_until_idle();
+    for (; offset_ < store_->find_replica(id_)->size; offset_ += kChunkSize) {
+      if (read_chunk(&Store::read).legacy_blocks.size() > 1) return;
+    }
+    FAIL() << "no chunk has checksums of format 2";
+  }
+
+  template <typename Function>
+  ReadResult read_chunk(
+      Function function, const std::function<void()>& interfere = [] {}) {
+    std::optional<ReadResult> result;
+    std::invoke(function, *store_, id_, ByteRange{offset_, kChunkSize},
+                [&](ReadResult content) { result = std::move(content); });
+    interfere();
+    BULKHEAD_CHECK(store_.world.run_until([&] { return result.has_value(); }));
+    return *std::move(result);
+  }
+
+  const FullStoreFixture fixture_ = load_full_store_fixture();
+  const PairId id_ = fixture_.tags.begin()->first;
+  SimulatedStore store_{kFullStoreCapacity};
+  std::uint64_t offset_ = 0;
+};
+
+TEST_F(ChecksumUpgradeTest, ScrubReplacesOldChecksumsAndKeepsContentAndVersions) {
+  const Sequence version = store_->get_chunk_version(id_, offset_ / kChunkSize);
+  const Tags tags = extract_tags(offset_, read_chunk(&Store::scrub));
+  store_.run_until_idle();
+  ASSERT_TRUE(store_.restart().ok());
+  const ReadResult content = read_chunk(&Store::read);
+  EXPECT_TRUE(content.legacy_blocks.empty());
+  EXPECT_EQ(extract_tags(offset_, content), tags);
+  EXPECT_EQ(store_->get_chunk_version(id_, offset_ / kChunkSize), version);
+}
+
+TEST_F(ChecksumUpgradeTest, ScrubDoesNotUndoAWriteOrAMark) {
+  const std::vector<std::uint64_t> offsets = read_chunk(&Store::read).legacy_blocks;
+  read_chunk(&Store::scrub, [&] { store_.write(id_, offsets[0], {12345}); });
+  EXPECT_EQ(store_.read(id_, offsets[0], 1), Tags{12345});
+  store_->mark_bad_blocks(id_, {&offsets[1], 1}, {});
+  read_chunk(&Store::scrub);
+  EXPECT_EQ(store_->list_bad_blocks(id_, {offset_, kChunkSize}, 2).size(), 1);
+}
+
 TEST(MigrationTest, DetectsMissingFlushes) {
   for (const char* bug : {"skip_log_flush", "skip_checkpoint_flush"}) {
     set_injected_bugs(bug);
