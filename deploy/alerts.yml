@@ -192,6 +192,16 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has repaired over 10 blocks in an hour."
+      - alert: BulkheadDataFileDeleted
+        expr: bulkhead_server_unlinked_shards > 0
+        labels: {severity: page}
+        annotations:
+          summary: A data file of {{ $labels.instance }} has been deleted. Do not stop that server.
+      - alert: BulkheadScrubOverdue
+        expr: bulkhead_server_scrub_overdue_seconds > 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: A scrub pass of {{ $labels.instance }} is more than a day overdue.
       - alert: BulkheadCertificatesExpiring
         expr: count by (job) (bulkhead_certificate_expiry_timestamp_seconds - time() < 30 * 86400)
         labels: {severity: ticket}

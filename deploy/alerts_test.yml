@@ -198,6 +198,10 @@ tests:
       - {series: 'bulkhead_zone_server_conditions{zone="b",condition="draining"}', values: 1x10}
       - {series: 'bulkhead_server_repaired_blocks_total{zone="a"}', values: 0+2x10}
       - {series: 'bulkhead_server_repaired_blocks_total{zone="b"}', values: 0x5 1x4}
+      - {series: 'bulkhead_server_unlinked_shards{zone="a"}', values: 1x10}
+      - {series: 'bulkhead_server_unlinked_shards{zone="b"}', values: 0x10}
+      - {series: 'bulkhead_server_scrub_overdue_seconds{zone="a"}', values: 90000x10}
+      - {series: 'bulkhead_server_scrub_overdue_seconds{zone="b"}', values: 3600x10}
       - {series: 'bulkhead_certificate_expiry_timestamp_seconds{job="a"}', values: 2500000x10}
       - {series: 'bulkhead_certificate_expiry_timestamp_seconds{job="b"}', values: 2700000x10}
     promql_expr_test:
@@ -209,6 +213,8 @@ tests:
           - {labels: '{alertname="BulkheadProcessesUnhealthy",zone="a"}', value: 2}
           - {labels: '{alertname="BulkheadServersImpaired",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadDiskCorrupting",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadDataFileDeleted",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadScrubOverdue",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadCertificatesExpiring"}', value: 1}
 
   - name: etcd

@@ -105,6 +105,14 @@ Result<std::shared_ptr<const DiskFile>> open_disk_file(const DiskFileOptions& op
   return file;
 }
 
+bool is_unlinked(const DiskFile& file) {
+  // The cached attributes do not wait for the server of a network file system.
+  struct statx attributes {};
+  return ::statx(file.descriptor.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK,
+                 &attributes) == 0 &&
+         (attributes.stx_mask & STATX_NLINK) != 0 && attributes.stx_nlink == 0;
+}
+
 Status preallocate_disk_file(const DiskFile& file) {
   if (file.is_device) return {};
   const std::string path = file.path.string();

@@ -40,6 +40,9 @@ Result<std::shared_ptr<const DiskFile>> open_disk_file(const DiskFileOptions& op
 // Allocates the holes of a file, and fails unless overwriting it then needs no more space. Blocks.
 Status preallocate_disk_file(const DiskFile& file);
 
+// Whether the file has no name left, so that closing it frees its content.
+bool is_unlinked(const DiskFile& file);
+
 // A Disk over the block-aligned `range` of `file`, so that each shard has its own. After a
 // failed write or flush on one of them, all writes and flushes of `file` fail.
 std::unique_ptr<Disk> create_file_disk(EventLoop& loop, std::shared_ptr<const DiskFile> file,

@@ -20,6 +20,8 @@ constexpr Duration kMaxRetryInterval = std::chrono::seconds(4);
 // It doubles for a holder that exceeds it.
 constexpr Duration kAttemptTimeout = std::chrono::seconds(2);
 constexpr Duration kMaxAttemptTimeout = std::chrono::minutes(2);
+// How long a single attempt waits for the controller's list of holders.
+constexpr Duration kSearchTimeout = std::chrono::seconds(5);
 // How long a read waits for a last copy of its block that the controller does not know of.
 constexpr Duration kLastCopyTimeout = std::chrono::minutes(10);
 constexpr Duration kConfigQueryInterval = std::chrono::seconds(2);
@@ -35,10 +37,14 @@ bool may_predate_promotion(const Replica& replica, const BlockOrigin& origin) {
          origin.sequence <= history.cutovers().rbegin()->last_sequence();
 }
 
+bool is_peer_away(const Replica& replica) {
+  return replica.get_link() != nullptr && replica.get_link()->is_failing();
+}
+
 }  // namespace
 
 Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                   Pacer& pacer, Replicator& replicator,
+                   Pacer& pacer, Replicator& replicator, HolderLocator& locator,
                    absl::AnyInvocable<void(PairId)> query_config)
     : runtime_(runtime),
       store_(store),
@@ -46,6 +52,7 @@ Repairer::Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerL
       links_(links),
       pacer_(pacer),
       replicator_(replicator),
+      locator_(locator),
       query_config_(std::move(query_config)),
       query_timer_(runtime),
       request_timer_(runtime) {}
@@ -146,7 +153,7 @@ void Repairer::search_own_images(PairId id, Repair& repair) {
                     repair.list_checksums(), repair.scope.wrap([this, &repair](const Buffer& data) {
                       repair.offer_by_checksum(data);
                       repair.is_confirmed = true;
-                      request_timer_.start(Duration::zero(), [this] { send_requests(); });
+                      schedule_requests();
                     }));
 }
 
@@ -168,6 +175,10 @@ Replica* Repairer::find_replica(const BlockAddress& address, const Repair& repai
   const bool is_current = replica != nullptr && replica->get_instance() == repair.instance &&
                           replica->is_intact() && !repair.is_overwritten;
   return is_current ? replica : nullptr;
+}
+
+void Repairer::schedule_requests() {
+  request_timer_.start(Duration::zero(), [this] { send_requests(); });
 }
 
 void Repairer::send_requests() {
@@ -194,21 +205,41 @@ void Repairer::send_requests() {
 
 // The holder that has waited longest goes first, or a slow pacer would admit only the first one.
 Repairer::Progress Repairer::request_from_holders(Replica& replica, Repair& repair) {
-  std::vector<const pb::Member*> holders{&replica.get_peer()};
-  if (replica.needs_former_members() || repair.is_missing_on_peer ||
-      (replica.get_link() != nullptr && replica.get_link()->is_failing())) {
-    for (const pb::Member& member : replica.get_former_members()) holders.push_back(&member);
-  }
+  const bool is_locating = (repair.is_missing_on_peer || is_peer_away(replica)) &&
+                           !locator_.locate_holders(replica.get_id());
+  std::vector<const pb::Member*> holders = list_other_holders(replica, repair);
+  holders.insert(holders.begin(), &replica.get_peer());
   const auto get_sending_time = [&](const pb::Member* holder) {
     const auto request = repair.requests.find(NodeId(holder->node_id()));
     return request != repair.requests.end() ? request->second.sent_at : Time::min();
   };
   std::ranges::stable_sort(holders, {}, get_sending_time);
-  Progress progress = repair.is_awaited ? Progress::kWaiting : Progress::kFinished;
+  const bool is_waiting = repair.is_awaited ||
+                          (is_locating && runtime_.get_time() < repair.started_at + kSearchTimeout);
+  Progress progress = is_waiting ? Progress::kWaiting : Progress::kFinished;
   for (const pb::Member* holder : holders) {
     progress = std::max(progress, request_block(replica, repair, *holder));
   }
+  release_earlier_pairs(replica, repair);
+  if (progress == Progress::kFinished && repair.is_missing_on_peer && !may_survive(replica, repair))
+    report_loss(replica.get_id(), repair);
   return progress;
+}
+
+std::vector<const pb::Member*> Repairer::list_other_holders(const Replica& replica,
+                                                            const Repair& repair) const {
+  std::vector<const pb::Member*> holders;
+  const bool needs_all = repair.is_missing_on_peer || is_peer_away(replica);
+  if (!needs_all && !replica.needs_former_members()) return holders;
+  for (const pb::Member& member : replica.get_former_members()) holders.push_back(&member);
+  if (!needs_all) return holders;
+  for (const pb::Member& holder : locator_.get_holders(replica.get_id())) {
+    if (!replica.has_peer(NodeId(holder.node_id())) &&
+        std::ranges::count(holders, holder.node_id(), &pb::Member::node_id) == 0) {
+      holders.push_back(&holder);
+    }
+  }
+  return holders;
 }
 
 Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
@@ -405,12 +436,44 @@ bool Repairer::try_offered_blocks(Replica& replica, Repair& repair) {
   return true;
 }
 
-bool Repairer::awaits_former_member(const Replica& replica, const Repair& repair) {
-  return std::ranges::any_of(replica.get_former_members(), [&](const pb::Member& member) {
-    const auto found = repair.requests.find(NodeId(member.node_id()));
-    return found == repair.requests.end() ||
-           (!found->second.is_answered && !found->second.link->is_failing());
-  });
+bool Repairer::awaits_holder(const Replica& replica, const Repair& repair) {
+  return !locator_.locate_holders(replica.get_id()) ||
+         std::ranges::any_of(list_other_holders(replica, repair), [&](const pb::Member* holder) {
+           const auto found = repair.requests.find(NodeId(holder->node_id()));
+           return found == repair.requests.end() ||
+                  (!found->second.is_answered && !found->second.link->is_failing());
+         });
+}
+
+bool Repairer::may_survive(Replica& replica, const Repair& repair) {
+  const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, repair.range.offset);
+  const bool is_auditing = replica.get_record().audit() != pb::AUDIT_DONE;
+  return awaits_holder(replica, repair) || is_from_earlier_pair(replica, origin) ||
+         repair.is_inherited_on_peer || (is_auditing && !repair.is_bad_on_former_member) ||
+         may_predate_promotion(replica, origin) || !repair.exact_block.empty();
+}
+
+// Once no earlier pair can help, the block stops holding back the release of their members. Only an
+// inherited mark permits an inexact block, so it stays until every holder has been searched.
+void Repairer::release_earlier_pairs(Replica& replica, Repair& repair) {
+  const PairId id = replica.get_id();
+  const std::uint64_t offset = repair.range.offset;
+  if (!repair.exhausted_origin ||
+      repair.exhausted_origin != find_block_origin(store_, id, offset) ||
+      !repair.exact_block.empty() || !repair.inexact_block.empty() || !repair.is_missing_on_peer ||
+      awaits_holder(replica, repair)) {
+    return;
+  }
+  repair.exhausted_origin.reset();
+  store_.mark_bad_blocks(id, {&offset, 1}, derive_block_origin(store_, replica, offset));
+  replicas_.notify_change(id);
+}
+
+void Repairer::report_loss(PairId id, const Repair& repair) {
+  if (!repair.reports_loss) return;
+  ++lost_count_;
+  spdlog::error("volume {}: the block at offset {} is bad on both replicas", format_volume_id(id),
+                repair.range.offset);
 }
 
 bool Repairer::check_last_copy_timeout(PairId id, const Repair& repair) {
@@ -475,33 +538,20 @@ void Repairer::handle_missing_block(Replica& replica, Repair& repair, const Requ
                                     pb::FetchedBlock::Outcome outcome) {
   const PairId id = replica.get_id();
   const std::uint64_t offset = repair.range.offset;
-  const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, offset);
-  const bool is_inherited = is_from_earlier_pair(replica, origin);
   if (!request.is_for_peer && outcome == pb::FetchedBlock::BAD) {
     repair.is_bad_on_former_member = true;
-    if (is_inherited) {
-      // No earlier pair can help any more, so the block stops holding back their release.
-      store_.mark_bad_blocks(id, {&offset, 1}, derive_block_origin(store_, replica, offset));
-      replicas_.notify_change(id);
-    }
+    const BlockOrigin origin = mark_bad_block(store_, replicas_, replica, offset);
+    if (is_from_earlier_pair(replica, origin)) repair.exhausted_origin = origin;
   } else if (request.is_for_peer &&
              (outcome == pb::FetchedBlock::BAD || outcome == pb::FetchedBlock::INHERITED)) {
     repair.is_missing_on_peer = true;
-    const bool is_auditing = replica.get_record().audit() != pb::AUDIT_DONE;
-    const bool may_survive = is_inherited || outcome == pb::FetchedBlock::INHERITED ||
-                             (is_auditing && !repair.is_bad_on_former_member) ||
-                             may_predate_promotion(replica, origin) ||
-                             awaits_former_member(replica, repair);
-    if (!may_survive || check_last_copy_timeout(id, repair)) {
-      if (repair.reports_loss) {
-        ++lost_count_;
-        spdlog::error("volume {}: the block at offset {} is bad on both replicas",
-                      format_volume_id(id), offset);
-      }
+    repair.is_inherited_on_peer = outcome == pb::FetchedBlock::INHERITED;
+    if (!may_survive(replica, repair) || check_last_copy_timeout(id, repair)) {
+      report_loss(id, repair);
       return finish_repair({id, offset}, false);
     }
   }
-  if (!repair.is_awaited) request_timer_.start(Duration::zero(), [this] { send_requests(); });
+  if (!repair.is_awaited) schedule_requests();
 }
 
 void Repairer::finish_repair(const BlockAddress& address, bool is_readable) {

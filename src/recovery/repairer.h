@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/membership.pb.h"
+#include "recovery/holder_locator.h"
 #include "recovery/pacer.h"
 #include "recovery/snapshot_prober.h"
 #include "replication/replica_table.h"
@@ -15,7 +16,7 @@
 
 namespace bulkhead {
 
-// Marks a member's bad blocks and replaces them with its peer's or a former member's, within the
+// Marks a member's bad blocks and replaces them with its peer's or another holder's, within the
 // node's rejoin share. A block is taken unless this replica has had a write to it since it asked.
 class Repairer {
  public:
@@ -30,7 +31,8 @@ class Repairer {
 
   // The controller answers `query_config` with an update that has the volume's former members.
   Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,
-           Replicator& replicator, absl::AnyInvocable<void(PairId)> query_config);
+           Replicator& replicator, HolderLocator& locator,
+           absl::AnyInvocable<void(PairId)> query_config);
   Repairer(const Repairer&) = delete;
   Repairer& operator=(const Repairer&) = delete;
   ~Repairer();
@@ -45,6 +47,7 @@ class Repairer {
   bool try_repair(Replica& replica, std::uint64_t offset, bool is_first_attempt);
   void handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void apply_update(const pb::ConfigUpdate& update);
+  void schedule_requests();
 
   [[nodiscard]] std::size_t get_pending_count() const { return repairs_.size(); }
   [[nodiscard]] std::uint64_t get_repaired_count() const { return repaired_count_; }
@@ -88,7 +91,10 @@ class Repairer {
     bool is_counted = false;  // In attempt_count_.
     bool reports_loss = false;
     bool is_bad_on_former_member = false;
+    // The inherited mark for which the member that it depends on has answered BAD.
+    std::optional<BlockOrigin> exhausted_origin;
     bool is_missing_on_peer = false;
+    bool is_inherited_on_peer = false;
     bool is_own_fault = false;  // The block is unreadable, and no error marker from a copy.
     // Of content that would be an exact or an inexact block: this replica's own lost checksum, and
     // those of the holders whose block would be one if it were not bad.
@@ -124,8 +130,16 @@ class Repairer {
   void follow_earlier_origin(Replica& replica, Repair& repair, const BlockOrigin& origin,
                              bool is_exact);
   void adopt_peer_origin(Replica& replica, std::uint64_t offset, const BlockOrigin& origin);
-  // Whether a former member that can be reached has yet to answer.
-  static bool awaits_former_member(const Replica& replica, const Repair& repair);
+  // The nodes besides the peer that may have the block: the former members, and, once the peer
+  // cannot supply it, every node with an image of the pair.
+  [[nodiscard]] std::vector<const pb::Member*> list_other_holders(const Replica& replica,
+                                                                  const Repair& repair) const;
+  // Whether the search for those is under way, or one that can be reached has yet to answer.
+  bool awaits_holder(const Replica& replica, const Repair& repair);
+  // For a block that the peer lacks too.
+  bool may_survive(Replica& replica, const Repair& repair);
+  void release_earlier_pairs(Replica& replica, Repair& repair);
+  void report_loss(PairId id, const Repair& repair);
   // Whether the wait for former members is over. It asks the controller which may still return.
   bool check_last_copy_timeout(PairId id, const Repair& repair);
   // Returns whether it has stored the block.
@@ -143,6 +157,7 @@ class Repairer {
   PeerLinks& links_;
   Pacer& pacer_;
   Replicator& replicator_;
+  HolderLocator& locator_;
   absl::AnyInvocable<void(PairId)> query_config_;
   std::set<PairId> queried_ids_;  // Until query_timer_ expires.
   Timer query_timer_;

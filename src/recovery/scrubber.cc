@@ -37,6 +37,7 @@ Scrubber::Scrubber(Runtime& runtime, Store& store, ReplicaTable& replicas, Repai
       flow_(scheduler.open_flow(IoClass::kScrub)),
       options_(options),
       on_bad_candidate_(std::move(on_bad_candidate)),
+      pass_due_at_(runtime.get_time()),
       timer_(runtime) {
   flow_->set_ready_handler(scope_.wrap([this](Time) { run_step(); }));
   // By then the node has loaded its replicas.
@@ -50,21 +51,23 @@ void Scrubber::load_state() {
   const Time now = saved_at_ = runtime_.get_time();
   pb::ScrubState state;
   if (!state.ParseFromString(store_.get_scrub_state()) || state.ByteSizeLong() == 0) {
-    next_pass_at_ = now + draw_jitter(runtime_, options_.interval);
+    pass_due_at_ = next_pass_at_ = now + draw_jitter(runtime_, options_.interval);
     return save_state();
   }
   const auto decode_walk = [](const pb::ScrubCursor& cursor) {
     return Walk{.id = PairId(cursor.volume_id()),
                 .snapshot_id = SnapshotId(cursor.snapshot_id()),
-                .offset = cursor.offset()};
+                .offset = cursor.offset(),
+                .is_clean = false};
   };
   if (state.has_pass_cursor()) pass_ = decode_walk(state.pass_cursor());
   if (state.has_audit_cursor()) audit_ = decode_walk(state.audit_cursor());
   audit_cutover_epoch_ = Epoch(state.audit_cutover_epoch());
   // The wall clock may have stepped, so it can only shorten the pause.
-  const Duration pause = std::chrono::milliseconds(
-      std::clamp<std::int64_t>(state.next_pass_unix_ms() - to_unix_ms(runtime_.get_wall_time()), 0,
-                               pass_ ? 0 : to_milliseconds(options_.interval)));
+  pass_due_at_ = now + std::chrono::milliseconds(std::min(
+                           state.next_pass_unix_ms() - to_unix_ms(runtime_.get_wall_time()),
+                           pass_ ? 0 : to_milliseconds(options_.interval)));
+  const Duration pause = pass_due_at_ - now;
   next_pass_at_ =
       now + std::max(pause, draw_jitter(runtime_, std::min(options_.interval, kMaxResumeDelay)));
 }
@@ -81,7 +84,7 @@ void Scrubber::save_state() {
   if (audit_) encode_walk(*audit_, *state.mutable_audit_cursor());
   state.set_audit_cutover_epoch(audit_cutover_epoch_);
   state.set_next_pass_unix_ms(to_unix_ms(runtime_.get_wall_time()) +
-                              to_milliseconds(next_pass_at_ - saved_at_));
+                              to_milliseconds(pass_due_at_ - saved_at_));
   store_.set_scrub_state(state.SerializeAsString());
 }
 
@@ -89,6 +92,14 @@ void Scrubber::update_replica(PairId id) {
   if (!needs_audit(replicas_.find_replica(id))) return;
   audit_ids_.insert(id);
   if (is_idle_) schedule_step(Duration::zero());
+}
+
+Duration Scrubber::get_overdue_time() const {
+  const std::uint64_t stored_bytes =
+      store_.get_capacity() - std::min(store_.get_capacity(), store_.get_unused_bytes());
+  const Duration read_time = from_seconds(static_cast<double>(stored_bytes) /
+                                          static_cast<double>(options_.bytes_per_second));
+  return std::max(runtime_.get_time() - pass_due_at_ - 2 * read_time, Duration::zero());
 }
 
 void Scrubber::schedule_step(Duration delay) {
@@ -137,29 +148,67 @@ void Scrubber::advance_pass() {
   const auto& replicas = replicas_.get_replicas();
   for (auto entry = replicas.lower_bound(pass_->id); entry != replicas.end(); ++entry) {
     const auto& [id, replica] = *entry;
-    if (id != pass_->id) pass_ = Walk{.id = id};
+    if (id != pass_->id) pass_ = start_pass_walk(id);
     if (!is_scrubbed(replica)) continue;
     do {
       if (advance_walk(*pass_, replica, options_.bytes_per_second)) return;
-    } while (replica.is_member() && select_next_snapshot(*pass_));
+    } while ((replica.is_member() || pass_->snapshot_id == kOriginSnapshotId) &&
+             select_next_image(*pass_));
   }
   pass_.reset();
-  next_pass_at_ = runtime_.get_time() + options_.interval;
+  verified_cuts_.clear();
+  ++pass_count_;
+  pass_due_at_ = next_pass_at_ = runtime_.get_time() + options_.interval;
   // With a short pause, a restart loses little, and saving each pass would keep the disk busy.
   if (options_.interval >= kSaveInterval) save_state();
   schedule_step(Duration::zero());
 }
 
-bool Scrubber::select_next_snapshot(Walk& walk) const {
+Scrubber::Walk Scrubber::start_pass_walk(PairId id) const {
+  const bool has_origin = store_.find_snapshot({id, kOriginSnapshotId}) != nullptr;
+  return {.id = id, .snapshot_id = has_origin ? kOriginSnapshotId : SnapshotId()};
+}
+
+// A bad block is repaired through the head that has it, so a clone then reads all of its own.
+bool Scrubber::select_next_image(Walk& walk) {
+  const ImageId image(walk.id, walk.snapshot_id);
+  if (const std::uint64_t cut_id = get_cut_id(image); cut_id != 0 && walk.is_clean)
+    verified_cuts_.try_emplace(cut_id, image);
+  if (walk.snapshot_id == kOriginSnapshotId) {
+    walk = {.id = walk.id, .is_origin_verified = walk.is_clean};
+    return true;
+  }
   const SnapshotIndex::Snapshots& snapshots = replicas_.get_snapshots().get_snapshots(walk.id);
   const auto next = std::find_if(snapshots.upper_bound(walk.snapshot_id), snapshots.end(),
                                  [](const auto& entry) { return !entry.second.is_partial(); });
   if (next == snapshots.end()) return false;
-  walk = {.id = walk.id, .snapshot_id = next->first};
+  walk = {.id = walk.id, .snapshot_id = next->first, .is_clean = walk.is_clean};
   return true;
 }
 
-// What a snapshot shares with the image before it in the walk has just been read.
+std::uint64_t Scrubber::get_cut_id(ImageId image) const {
+  const SnapshotIndex& index = replicas_.get_snapshots();
+  if (image.snapshot_id == kOriginSnapshotId) return index.get_origin_cut_id(image.pair_id);
+  const pb::HeldSnapshot* snapshot = index.find_snapshot(image);
+  return snapshot != nullptr ? snapshot->cut_id() : 0;
+}
+
+std::optional<ImageId> Scrubber::find_read_image(const Walk& walk) const {
+  if (walk.snapshot_id == 0 || walk.snapshot_id == kOriginSnapshotId) {
+    std::optional<ImageId> image;
+    if (walk.is_origin_verified) image.emplace(walk.id, kOriginSnapshotId);
+    const auto cut = verified_cuts_.find(get_cut_id({walk.id, walk.snapshot_id}));
+    if (cut != verified_cuts_.end()) image = cut->second;
+    return image && store_.find_snapshot(*image) != nullptr ? image : std::nullopt;
+  }
+  ImageId previous(walk.id);
+  for (const auto& [snapshot_id, snapshot] : replicas_.get_snapshots().get_snapshots(walk.id)) {
+    if (snapshot_id < walk.snapshot_id && !snapshot.is_partial())
+      previous.snapshot_id = snapshot_id;
+  }
+  return previous;
+}
+
 void Scrubber::list_page(Walk& walk, std::uint64_t size) {
   auto on_page = scope_.wrap([this, &walk](const ChangePage& page) {
     for (const Change& change : page.changes) {
@@ -169,14 +218,10 @@ void Scrubber::list_page(Walk& walk, std::uint64_t size) {
     schedule_step(Duration::zero());
   });
   const ByteRange range{walk.offset, size - walk.offset};
-  if (walk.snapshot_id == 0)
-    return store_.list_changes(walk.id, Sequence(), range, std::move(on_page));
-  ImageId previous(walk.id);
-  for (const auto& [snapshot_id, snapshot] : replicas_.get_snapshots().get_snapshots(walk.id)) {
-    if (snapshot_id < walk.snapshot_id && !snapshot.is_partial())
-      previous.snapshot_id = snapshot_id;
-  }
-  store_.list_differences({walk.id, walk.snapshot_id}, previous, range, std::move(on_page));
+  const ImageId image(walk.id, walk.snapshot_id);
+  if (const std::optional<ImageId> read_image = find_read_image(walk))
+    return store_.list_differences(image, *read_image, range, std::move(on_page));
+  store_.list_changes(image, Sequence(), range, std::move(on_page));
 }
 
 bool Scrubber::advance_walk(Walk& walk, const Replica& replica, std::uint64_t bytes_per_second) {
@@ -193,7 +238,7 @@ bool Scrubber::advance_walk(Walk& walk, const Replica& replica, std::uint64_t by
     return true;
   }
   ByteRange& next = walk.ranges.front();
-  const ByteRange range{next.offset, std::min(next.length, kChunkSize)};
+  const ByteRange range{next.offset, std::min(next.length, kChunkSize - next.offset % kChunkSize)};
   const Time now = runtime_.get_time();
   IoTicket ticket = flow_->try_start(IoKind::kRead, range.length, now);
   if (!ticket) return true;
@@ -205,19 +250,21 @@ bool Scrubber::advance_walk(Walk& walk, const Replica& replica, std::uint64_t by
   next = {range.get_end(), next.length - range.length};
   if (next.length == 0) walk.ranges.pop_front();
   walk.offset = range.get_end();
-  store_.read(image, range,
-              scope_.wrap([this, image, ticket = std::move(ticket),
-                           instance = replica.get_instance()](const ReadResult& content) mutable {
-                ticket.finish(runtime_.get_time());
-                Replica* scrubbed = replicas_.find_replica(image.pair_id);
-                if (scrubbed != nullptr && scrubbed->get_instance() == instance &&
-                    is_scrubbed(*scrubbed) && !content.bad_blocks.empty()) {
-                  image.snapshot_id == 0
-                      ? handle_bad_blocks(*scrubbed, content.bad_blocks)
-                      : replicas_.get_snapshots().mark_damaged(image, content.bad_blocks);
-                }
-                schedule_step(Duration::zero());
-              }));
+  read_bytes_ += range.length;
+  store_.scrub(image, range,
+               scope_.wrap([this, &walk, image, ticket = std::move(ticket),
+                            instance = replica.get_instance()](const ReadResult& content) mutable {
+                 ticket.finish(runtime_.get_time());
+                 walk.is_clean &= content.bad_blocks.empty();
+                 Replica* scrubbed = replicas_.find_replica(image.pair_id);
+                 if (scrubbed != nullptr && scrubbed->get_instance() == instance &&
+                     is_scrubbed(*scrubbed) && !content.bad_blocks.empty()) {
+                   image.snapshot_id == 0
+                       ? handle_bad_blocks(*scrubbed, content.bad_blocks)
+                       : replicas_.get_snapshots().mark_damaged(image, content.bad_blocks);
+                 }
+                 schedule_step(Duration::zero());
+               }));
   return true;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 
@@ -25,16 +26,23 @@ class Scrubber {
            IoScheduler& scheduler, Options options, CandidateHandler on_bad_candidate);
 
   void update_replica(PairId id);
+  // By how much the present pass is later than twice the time that the stored data needs.
+  [[nodiscard]] Duration get_overdue_time() const;
+  [[nodiscard]] std::uint64_t get_read_bytes() const { return read_bytes_; }
+  [[nodiscard]] std::uint64_t get_pass_count() const { return pass_count_; }
 
  private:
   // A walk through the data of one replica after another.
   struct Walk {
     PairId id;
-    SnapshotId snapshot_id;    // The head comes first, and then each snapshot.
+    // A pass reads a clone's origin first, then the head, and then each snapshot.
+    SnapshotId snapshot_id;
     std::uint64_t offset = 0;  // Everything before it has been read.
     // Data that has been listed and not read. It ends at or before `listed_end`.
     std::deque<ByteRange> ranges;
     std::uint64_t listed_end = 0;
+    bool is_clean = true;  // It has read the image and those before it, and found no bad block.
+    bool is_origin_verified = false;
   };
 
   void load_state();
@@ -43,8 +51,12 @@ class Scrubber {
   void run_step();
   bool advance_audit();
   void advance_pass();
-  // Moves to the next whole snapshot. Returns false if there is none.
-  bool select_next_snapshot(Walk& walk) const;
+  [[nodiscard]] Walk start_pass_walk(PairId id) const;
+  // Moves to the head or to the next whole snapshot. Returns false if there is none.
+  bool select_next_image(Walk& walk);
+  [[nodiscard]] std::uint64_t get_cut_id(ImageId image) const;
+  // An image that this pass has read and that shares blocks with the walk's.
+  [[nodiscard]] std::optional<ImageId> find_read_image(const Walk& walk) const;
   void list_page(Walk& walk, std::uint64_t size);
   // Starts one listing or read, which schedules the next step. Returns false at the replica's end.
   bool advance_walk(Walk& walk, const Replica& replica, std::uint64_t bytes_per_second);
@@ -60,9 +72,14 @@ class Scrubber {
 
   std::optional<Walk> pass_;
   Time next_pass_at_;
+  Time pass_due_at_;  // Unlike next_pass_at_, a restart does not postpone it.
+  // The snapshots and origins in which this pass has found no bad block, by cut id.
+  absl::flat_hash_map<std::uint64_t, ImageId> verified_cuts_;
   absl::btree_set<PairId> audit_ids_;
   std::optional<Walk> audit_;
   Epoch audit_cutover_epoch_;
+  std::uint64_t read_bytes_ = 0;
+  std::uint64_t pass_count_ = 0;
   bool is_idle_ = false;
   Time saved_at_;
   Timer timer_;

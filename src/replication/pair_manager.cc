@@ -91,6 +91,7 @@ void PairManager::update_replica(PairId id) {
     unpaired_ids_.erase(id);
     return;
   }
+  if (is_disk_volatile_) replica->mark_volatile();
   replica->set_link(links_.acquire_link(replica->get_peer()), now);
   replica->update_degradation(now);
 
@@ -129,6 +130,14 @@ void PairManager::report_disk_state(bool is_slow) {
   pb::PeerMessage message;
   message.set_is_disk_slow(true);
   inbound_.broadcast_message(message);
+}
+
+void PairManager::mark_disk_volatile() {
+  is_disk_volatile_ = true;
+  for (auto& [id, replica] : replicas_.get_replicas()) {
+    replica.mark_volatile();
+    if (replica.is_member()) replicas_.unpair_replica(replica);
+  }
 }
 
 void PairManager::start_sync(Replica& replica) {

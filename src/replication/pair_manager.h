@@ -32,6 +32,9 @@ class PairManager {
   void refresh_unpaired_replicas();
   // Call a few times a second. The peers are told of a slow disk.
   void report_disk_state(bool is_slow);
+  // Ends every pairing and begins none, for as long as the process runs.
+  void mark_disk_volatile();
+  [[nodiscard]] bool is_disk_volatile() const { return is_disk_volatile_; }
 
  private:
   void start_sync(Replica& replica);
@@ -60,6 +63,7 @@ class PairManager {
   CatchUpRequest request_catch_up_;
   absl::btree_set<PairId> unpaired_ids_;  // Degraded ones included.
   bool is_disk_slow_ = false;
+  bool is_disk_volatile_ = false;
   Time next_disk_notice_at_ = Time::min();
   Timer retry_timer_;
 };

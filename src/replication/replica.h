@@ -236,7 +236,11 @@ class Replica {
   // may have forgotten a seal or a detach of which its peer never heard, so no timeout ends the
   // wait.
   [[nodiscard]] bool is_checked() const { return is_checked_; }
-  [[nodiscard]] bool can_pair() const { return is_intact() && !is_sealed() && is_checked(); }
+  [[nodiscard]] bool can_pair() const {
+    return is_intact() && !is_sealed() && is_checked() && !is_volatile_;
+  }
+  // Its disk would not survive a restart, so it takes no more writes. It can still be copied.
+  void mark_volatile() { is_volatile_ = true; }
   [[nodiscard]] bool has_paired_since_start() const { return has_paired_; }
   // Whether it has been the primary ever since it last paired.
   [[nodiscard]] bool has_every_write() const { return has_every_write_; }
@@ -358,6 +362,7 @@ class Replica {
   LastSync last_sync_;
   bool needs_sync_ = true;
   bool is_checked_ = true;
+  bool is_volatile_ = false;
   bool has_paired_ = false;
   bool has_every_write_ = false;
   bool has_last_paired_as_primary_ = false;

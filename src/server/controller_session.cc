@@ -107,6 +107,8 @@ void ControllerSession::handle_frame(const Frame& frame) {
   if (message.has_registered()) handle_registered(message.registered());
   if (message.has_update()) handle_update(message.update());
   if (message.has_lease()) handle_lease(message.lease());
+  if (message.has_holder_survey() || message.has_holder_list())
+    handlers_.on_holder_message(message);
   if (message.has_placement_message() && is_registered_) {
     handlers_.on_placement_message(message.placement_message());
   }

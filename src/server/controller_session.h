@@ -27,6 +27,7 @@ class ControllerSession final : public LeaseSource {
     absl::AnyInvocable<void(pb::Heartbeat&)> fill_heartbeat;
     absl::AnyInvocable<void(const pb::ConfigUpdate&)> on_update;  // After its configs.
     absl::AnyInvocable<void(const std::string&)> on_placement_message;
+    absl::AnyInvocable<void(const pb::ControllerToNode&)> on_holder_message;
   };
 
   ControllerSession(Runtime& runtime, Network& network, LeaderOptions leader, Store& store,
@@ -52,7 +53,10 @@ class ControllerSession final : public LeaseSource {
   void save_standing_rejoin_rate(std::uint64_t rate);
   void save_relay_stopped(bool is_stopped);
 
-  // Both drop the message unless the node is registered.
+  // These drop the message unless the node is registered.
+  void send_message(const pb::NodeToController& message) {
+    if (is_registered_) link_.send(message);
+  }
   void send_proposal(const pb::Proposal& proposal);
   void query_configs(const std::vector<PairId>& ids);
   // Returns false unless the node is registered.

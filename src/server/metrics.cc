@@ -85,6 +85,16 @@ void collect_repair_metrics(const Repairer& repairer, MetricSet& metrics) {
                     repairer.get_pending_count());
 }
 
+void collect_scrub_metrics(const Scrubber& scrubber, MetricSet& metrics) {
+  metrics.add_counter("server_scrubbed_bytes_total", "Read by scrub passes and audits.",
+                      scrubber.get_read_bytes());
+  metrics.add_counter("server_scrub_passes_total", "Completed scrub passes of all shards.",
+                      scrubber.get_pass_count());
+  metrics.raise_gauge("server_scrub_overdue_seconds",
+                      "How long a scrub pass has exceeded twice the time that its data needs.",
+                      to_seconds(scrubber.get_overdue_time()));
+}
+
 }  // namespace
 
 void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
@@ -98,6 +108,9 @@ void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
   Node* node = shard.get_node();
   if (node == nullptr) return metrics.add_problem("the store is being opened");
   if (!node->get_lease().is_valid(now)) metrics.add_problem("no lease from the controller");
+  if (node->is_disk_unlinked()) metrics.add_problem("the disk's file has been deleted");
+  metrics.add_gauge("server_unlinked_shards", "Shards whose data file has been deleted.",
+                    node->is_disk_unlinked() ? 1 : 0);
 
   metrics.add_gauge("server_capacity_bytes", "Space for replicas.",
                     shard.get_store()->get_nominal_capacity());
@@ -112,6 +125,7 @@ void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
       "Ended waits of at least 0.5 s in which a volume had no write acknowledged.",
       node->get_activity().get_stall_durations());
   collect_repair_metrics(node->get_repairer(), metrics);
+  collect_scrub_metrics(node->get_scrubber(), metrics);
 }
 
 }  // namespace bulkhead

@@ -63,8 +63,15 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                                snapshot_source_.handle_inbound_closed(id);
                              }}),
       replicas_(runtime, store, [this](PairId id) { update_replica(id); }),
+      holder_locator_(
+          runtime, store, replicas_,
+          {.is_supported_by_zone =
+               [this] { return controller_.get_feature_level() >= FeatureLevel::kLevel4; },
+           .send_to_controller = std::bind_front(&ControllerSession::send_message, &controller_),
+           .on_holders = [this] { repairer_.schedule_requests(); }}),
       repairer_(runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer(),
-                replicator_, [this](PairId id) { controller_.query_configs({id}); }),
+                replicator_, holder_locator_,
+                [this](PairId id) { controller_.query_configs({id}); }),
       repair_source_(runtime, store, replicas_, inbound_recovery_, rejoin_allowance_.get_pacer()),
       catch_up_(
           runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer(),
@@ -136,6 +143,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
            .is_resigning = [this] { return check_resigning(); },
            .fill_heartbeat =
                [this](pb::Heartbeat& heartbeat) {
+                 heartbeat.set_is_disk_unlinked(is_disk_unlinked());
                  activity_.fill_heartbeat(heartbeat);
                  snapshot_reporter_.fill_heartbeat(heartbeat);
                  space_reporter_.fill_heartbeat(heartbeat);
@@ -149,7 +157,8 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
            .on_placement_message =
                [this](const std::string& message) {
                  placement_.handle_controller_message(message);
-               }}),
+               },
+           .on_holder_message = std::bind_front(&HolderLocator::handle_message, &holder_locator_)}),
       placement_(
           runtime, network,
           {.addresses = options_.placements, .role = Role::kPlacement, .zone = options_.zone},
@@ -220,7 +229,7 @@ bool Node::check_resigning() {
     notice.set_is_disk_slow(true);
     inbound_recovery_.broadcast_message(notice);
   }
-  return is_disk_slow || is_stopping_;
+  return is_disk_slow || is_stopping_ || is_disk_unlinked();
 }
 
 // The pair manager goes first: it sets the link and the degradation that the others read.
@@ -382,6 +391,13 @@ void Node::stop_after_disk_failure(Callback on_stopped) {
   stop_serving();
   controller_.announce_stop();
   stop_timer_.start(kStopStepInterval, std::move(on_stopped));
+}
+
+// Each of its pairs is then degraded, and a node that resigns is the member to be replaced.
+void Node::handle_unlinked_disk() {
+  pairs_.mark_disk_volatile();
+  controller_.schedule_heartbeat();
+  placement_.schedule_report();
 }
 
 void Node::stop_serving() {

@@ -78,6 +78,11 @@ class Node {
   [[nodiscard]] const ActivityReporter& get_activity() const { return activity_; }
   [[nodiscard]] const RelayManager& get_relays() const { return relays_; }
   [[nodiscard]] const Repairer& get_repairer() const { return repairer_; }
+  [[nodiscard]] const Scrubber& get_scrubber() const { return scrubber_; }
+  // The disk's file has been deleted, so its content ends with the process. The node acknowledges
+  // no more writes, and serves reads and copies until its volumes have moved.
+  void handle_unlinked_disk();
+  [[nodiscard]] bool is_disk_unlinked() const { return pairs_.is_disk_volatile(); }
   [[nodiscard]] const CopyManager& get_copies() const { return copies_; }
   [[nodiscard]] const PlacementSession& get_placement_session() const { return placement_; }
   [[nodiscard]] const SnapshotSource& get_snapshot_source() const { return snapshot_source_; }
@@ -115,6 +120,7 @@ class Node {
   InboundPeers inbound_recovery_;
   ReplicaTable replicas_;
 
+  HolderLocator holder_locator_;
   Repairer repairer_;
   RepairSource repair_source_;
   CatchUp catch_up_;

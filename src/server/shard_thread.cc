@@ -1,5 +1,7 @@
 #include "server/shard_thread.h"
 
+#include <spdlog/spdlog.h>
+
 #include "server/metrics.h"
 #include "storage/device/shard_disk.h"
 
@@ -7,6 +9,7 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kAcceptancePollInterval = std::chrono::milliseconds(100);
+constexpr Duration kLinkPollInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -22,8 +25,7 @@ ShardThread::ShardThread(Daemon& daemon, IoContext io, std::shared_ptr<const Dis
                                                       })),
       thread_([this, file = std::move(file), ranges = std::move(ranges),
                options = std::move(options)]() mutable {
-        run_shard(create_shard_disk(*io_.loop, std::move(file), std::move(ranges)),
-                  std::move(options));
+        run_shard(std::move(file), std::move(ranges), std::move(options));
         io_.network.reset();
         io_.loop.reset();
         daemon_.get_loop().post(std::move(handlers_.on_exit));
@@ -38,11 +40,15 @@ void ShardThread::request_stop() {
   });
 }
 
-void ShardThread::run_shard(std::unique_ptr<Disk> disk, NodeOptions options) {
+void ShardThread::run_shard(std::shared_ptr<const DiskFile> file, std::vector<ByteRange> ranges,
+                            NodeOptions options) {
+  const std::unique_ptr<Disk> disk = create_shard_disk(*io_.loop, file, std::move(ranges));
   shard_.emplace(*io_.loop, *io_.network, *disk, Shard::kNeverFormat, std::move(options),
                  std::bind_front(&ShardThread::report_end, this));
   Timer acceptance_timer(*io_.loop);
   wait_for_acceptance(acceptance_timer);
+  Timer link_timer(*io_.loop);
+  if (!file->is_device) wait_for_unlinking(*file, link_timer);
   io_.loop->run();
   shard_.reset();
 }
@@ -53,6 +59,19 @@ void ShardThread::wait_for_acceptance(Timer& timer) {
     return daemon_.get_loop().post(std::move(handlers_.on_accepted));
   }
   timer.start(kAcceptancePollInterval, [this, &timer] { wait_for_acceptance(timer); });
+}
+
+void ShardThread::wait_for_unlinking(const DiskFile& file, Timer& timer) {
+  Node* node = shard_->get_node();
+  if (node == nullptr || !is_unlinked(file)) {
+    return timer.start(kLinkPollInterval,
+                       [this, &file, &timer] { wait_for_unlinking(file, timer); });
+  }
+  spdlog::error(
+      "{} has been deleted, so this shard takes no more writes; keep the server running until its "
+      "volumes have been copied to other servers",
+      file.path.string());
+  node->handle_unlinked_disk();
 }
 
 // The main thread stops the loop, so that nothing that it has posted there is lost.

@@ -29,8 +29,10 @@ class ShardThread {
   void request_stop();
 
  private:
-  void run_shard(std::unique_ptr<Disk> disk, NodeOptions options);
+  void run_shard(std::shared_ptr<const DiskFile> file, std::vector<ByteRange> ranges,
+                 NodeOptions options);
   void wait_for_acceptance(Timer& timer);
+  void wait_for_unlinking(const DiskFile& file, Timer& timer);
   void report_end(Status status);
   void stop_loop();
 

@@ -79,6 +79,76 @@ def test_scrub_repairs_a_bad_block_that_nobody_reads(start_cluster):
     assert read_range(handle, MIB) == DATA
 
 
+def test_standby_supplies_a_block_that_both_members_have_lost(start_cluster):
+    cluster = start_cluster(servers_per_zone=3, server_capacity="32MiB")
+    volume = cluster.cli.run("volume", "create", "volume", "--zone", "a", "--size", MIB,
+                             "--standby", "reserved")
+    handle = connect_nbd(cluster.attach_volume("volume"))
+    write_range(handle, DATA)
+    standby = wait_until(lambda: cluster.get_volume("volume")["standby_server"],
+                         "the volume has a standby")
+    wait_until(lambda: BAD_BLOCK in get_disk_path(cluster, standby).read_bytes(),
+               "the standby has the block", 60)
+    for role in ("primary", "mirror"):
+        corrupt_block(cluster, volume[role])
+    assert read_range(handle, MIB) == DATA
+
+
+def test_scrub_reads_the_blocks_that_clones_share_once(start_cluster):
+    cluster, volume, handle = start_cluster_with_data(
+        start_cluster, set=["server.scrub_interval=200ms"])
+    cluster.cli.run("snapshot", "create", "volume@base")
+    for index in range(6):
+        cluster.cli.run("volume", "create", f"clone-{index}", "--zone", "a",
+                        "--from-snapshot", "volume@base")
+
+    def read_counters_after(pass_count):
+        return wait_until(
+            lambda: (metrics := read_metrics(cluster, volume["primary"]))
+            ["server_scrub_passes_total"] >= pass_count and metrics, f"pass {pass_count} ends", 60)
+
+    def measure_bytes_per_pass():
+        first = read_counters_after(read_counters_after(0)["server_scrub_passes_total"] + 2)
+        last = read_counters_after(first["server_scrub_passes_total"] + 5)
+        byte_count, pass_count = (last[name] - first[name] for name in (
+            "server_scrubbed_bytes_total", "server_scrub_passes_total"))
+        return byte_count / pass_count
+
+    # The clones' ids may precede that of their source, whose head is then read as well.
+    assert MIB / 2 < measure_bytes_per_pass() < 2.5 * MIB
+    cluster.cli.run("snapshot", "delete", "volume@base")
+    handle.shutdown()
+    cluster.cli.run("volume", "detach", "volume", "--force")
+    cluster.cli.run("volume", "delete", "volume", "--purge")
+    assert MIB / 2 < measure_bytes_per_pass() < 1.5 * MIB
+
+    corrupt_block(cluster, volume["primary"])
+    wait_until(lambda: read_metrics(cluster, volume["primary"])["server_repaired_blocks_total"],
+               "the scrub has repaired the shared block")
+
+
+@pytest.mark.parametrize("roles", [["primary"], ["mirror"], ["primary", "mirror"]], ids="-".join)
+def test_volume_leaves_deleted_data_files_before_it_takes_more_writes(start_cluster, roles):
+    cluster = start_cluster(metrics=True, servers_per_zone=4, server_capacity="32MiB")
+    volume = cluster.create_volume("volume", 2 * MIB)
+    handle = connect_nbd(cluster.attach_volume("volume"))
+    write_range(handle, DATA)
+    servers = [volume[role] for role in roles]
+    for server in servers:
+        get_disk_path(cluster, server).unlink()
+    for server in servers:
+        wait_until(lambda: read_metrics(cluster, server)["server_unlinked_shards"],
+                   f"{server} has noticed the deletion")
+
+    handle.pwrite(BAD_BLOCK, MIB)
+    volume = cluster.get_volume("volume")
+    assert not {volume["primary"], volume["mirror"]} & set(servers)
+    notices = " ".join(cluster.cli.run("status")["zones"][0]["summary"]["notices"])
+    assert all(f"data file of server {server} has been deleted" in notices for server in servers)
+    cluster.kill_processes(*servers)
+    assert read_range(handle, MIB + BLOCK_SIZE) == DATA + BAD_BLOCK
+
+
 def test_scrub_replaces_both_copies_of_a_table_page_before_a_restart_needs_them(start_cluster):
     cluster, volume, handle = start_cluster_with_data(
         start_cluster, set=["server.scrub_interval=500ms"])

@@ -44,6 +44,11 @@ class NodeChannel {
   // Tells the node if `peer_id` has stopped or is lost, unless it has been told. See AbsentNode.
   void push_absence(NodeId peer_id);
   void push_feature_level();
+  // For a message that needs no order. Returns false if the stream is closed.
+  bool try_send(const pb::ControllerToNode& message) {
+    if (is_open()) connection_->send(message);
+    return is_open();
+  }
 
   // The caller has confirmed its leadership since `received_at`. The stream must be open. No
   // lease is sent while earlier configs wait for the connection.

@@ -235,9 +235,18 @@ void NodeService::handle_message(NodeId id, const pb::NodeToController& message)
   // Until its first heartbeat, a node whose flush is slow sends empty queries.
   if (session.phase == Phase::kRegistered) session.last_heartbeat_at = detector_.get_running_time();
   if (message.has_proposal()) return handlers_.on_proposal(id, message.proposal());
+  if (message.has_holder_request())
+    return holder_surveyor_.handle_request(id, message.holder_request());
+  if (message.has_holder_survey())
+    return holder_surveyor_.handle_answer(id, message.holder_survey());
   for (const VolumeId volume_id : convert_integers<VolumeId>(message.query().volume_ids())) {
     session.channel.push_config(volume_id);
   }
+}
+
+bool NodeService::try_send(NodeId id, const pb::ControllerToNode& message) {
+  const auto session = sessions_by_id_.find(id);
+  return session != sessions_by_id_.end() && session->second->channel.try_send(message);
 }
 
 void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartbeat) {
@@ -252,6 +261,14 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   const bool is_first = std::exchange(session.phase, Phase::kActive) == Phase::kRegistered;
   session.last_heartbeat_at = detector_.get_running_time();
   node.raise_mark(heartbeat.mark());
+  if (heartbeat.is_disk_unlinked()) {
+    const std::string& name = node.get_member().server_name();
+    zone_.notices.post_notice(
+        "disk of " + name,
+        fmt::format("A data file of server {} has been deleted. Do not stop that server until its "
+                    "volumes have been copied to others.",
+                    name));
+  }
   if (is_first) store_mark(node);
   // Only a heartbeat shows that the Register was not from an abandoned connection.
   if (std::exchange(session.is_rolled_back, false)) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "controller/nodes/holder_surveyor.h"
 #include "controller/nodes/node_channel.h"
 #include "controller/nodes/node_listener.h"
 #include "coordination/leader_election.h"
@@ -83,6 +84,7 @@ class NodeService {
   [[nodiscard]] bool is_ahead_of_etcd(const NodeState& node,
                                       const pb::Register& registration) const;
   void handle_message(NodeId id, const pb::NodeToController& message);
+  bool try_send(NodeId id, const pb::ControllerToNode& message);
   void handle_heartbeat(Session& session, const pb::Heartbeat& heartbeat);
   // Returns the volumes for which should_fail_over() may have become true.
   std::vector<VolumeId> update_conditions(NodeState& node, const pb::Heartbeat& heartbeat);
@@ -115,6 +117,7 @@ class NodeService {
   Time leases_requested_at_;
   std::uint32_t mark_group_ = 0;
   std::int64_t resigning_node_count_ = 0;
+  HolderSurveyor holder_surveyor_{runtime_, zone_, std::bind_front(&NodeService::try_send, this)};
   Timer tick_timer_;
   Timer prompt_lease_timer_{runtime_};
   Timer mark_timer_;

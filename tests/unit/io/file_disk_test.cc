@@ -1,5 +1,6 @@
 #include "io/file_disk.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include "io/ring.h"
@@ -123,6 +124,30 @@ TEST_P(FileDiskTest, FailedWriteOfOneShardFailsTheWritesAndFlushesOfAnother) {
             }),
             error);
   EXPECT_EQ(read_text(*second, 0, kBlockSize).value(), std::string(kBlockSize, '\0'));
+}
+
+// /dev/null accepts a write with RWF_DSYNC, and fails a flush.
+TEST_P(FileDiskTest, DurableWriteThatMayWaitForSpaceHasItsOwnFlush) {
+  const auto file = std::make_shared<DiskFile>();
+  file->path = "/dev/null";
+  file->descriptor = FileDescriptor(::open("/dev/null", O_RDWR | O_CLOEXEC));
+  file->size = kMiB;
+  const auto disk = create_file_disk(*loop_, file, {0, kMiB});
+  const auto write_block = [&](auto done) {
+    disk->write(0, {Buffer::allocate_zeroed(kBlockSize)}, Disk::Durability::kDurable,
+                std::move(done));
+  };
+  EXPECT_EQ(wait_for_completion(write_block), Status());
+  disk->enable_waiting_for_space();
+  EXPECT_TRUE(get_message(wait_for_completion(write_block)).starts_with("cannot flush"));
+}
+
+TEST_P(FileDiskTest, FileIsUnlinkedOnceItHasNoName) {
+  const auto file = open_disk_file(options_).value();
+  std::filesystem::rename(options_.path, directory_ / "renamed");
+  EXPECT_FALSE(is_unlinked(*file));
+  std::filesystem::remove(directory_ / "renamed");
+  EXPECT_TRUE(is_unlinked(*file));
 }
 
 // Two shards with their own loops. The other shard has a write in flight whose result it has not

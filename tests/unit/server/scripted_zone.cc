@@ -97,6 +97,11 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
     members.set_volume_id(kVolumeId);
     for (const std::size_t index : absent_former_indexes)
       members.add_node_ids(servers.at(index).member.node_id());
+  } else if (message.has_holder_request()) {
+    reply.mutable_holder_list()->set_volume_id(kVolumeId);
+    for (const Server& holder : servers) {
+      if (holder.shard != nullptr) *reply.mutable_holder_list()->add_holders() = holder.member;
+    }
   } else if (message.has_proposal()) {
     proposals.push_back(message.proposal());
     if (message.proposal().kind() == pb::Proposal::SUPERSEDE_WRITER) {
@@ -143,10 +148,13 @@ void ScriptedZone::start_server(std::size_t index) {
 
 void ScriptedZone::kill_server(std::size_t index) {
   Server& server = servers.at(index);
+  std::optional<sim::Medium::Image> hung_image;
+  if (server.medium->get_options().is_hung) hung_image = server.medium->get_image();
   server.process->crash();
   server.shard.reset();
   server.disk.reset();
   server.medium->lose_power();
+  if (hung_image) server.medium->restore(*std::move(hung_image));
 }
 
 Replica* ScriptedZone::find_replica(std::size_t index) {

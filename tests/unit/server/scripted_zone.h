@@ -59,6 +59,7 @@ class ScriptedZone {
   explicit ScriptedZone(const Options& options);
 
   void start_server(std::size_t index);
+  // With a power loss. A hung disk keeps none of the writes in flight; any other keeps some.
   void kill_server(std::size_t index);
   sim::Process& get_controller() { return controller_; }
   sim::Process& get_placement() { return placement_; }
