@@ -25,6 +25,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--inject-bug", action="append", default=[], metavar="BUG",
                         help="run the daemons of bulkhead-test with this bug, as a control")
     parser.add_argument("--iops", type=int, help="replaces the size's tenant load")
+    parser.add_argument("--written", type=float, dest="written_fraction", metavar="FRACTION",
+                        help="of each volume, in domain-loss (default: 0.5)")
+    parser.add_argument("--variant", help="; ".join(
+        f"{name} {variant}: {description}" for name, scenario in SCENARIOS.items()
+        for variant, description in scenario.variants.items()))
     duration = parser.add_mutually_exclusive_group()
     duration.add_argument("--time-scale", type=float, help="multiplies the faults' full durations")
     duration.add_argument("--seconds", type=float, help="the duration of random-faults or soak")
@@ -36,6 +41,11 @@ def parse_arguments() -> argparse.Namespace:
         if arguments.name not in ("random-faults", "soak"):
             parser.error("--seconds applies only to random-faults and soak; use --time-scale")
         arguments.time_scale = arguments.seconds / RANDOM_FAULTS_SECONDS
+    if arguments.variant not in (None, *SCENARIOS[arguments.name].variants):
+        parser.error(f"{arguments.name} has no variant {arguments.variant!r}; see --help")
+    if arguments.written_fraction is not None and (
+            arguments.name != "domain-loss" or not 0 < arguments.written_fraction <= 1):
+        parser.error("--written applies only to domain-loss, and is above 0 and at most 1")
     if os.geteuid() != 0:
         parser.error("network namespaces and nftables need root; run the command with sudo")
     return arguments
@@ -48,12 +58,13 @@ def main() -> int:
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)
 
-    parameters = SCENARIOS[arguments.name].adjust_parameters(SIZES[arguments.size], arguments.size)
-    overrides = {name: getattr(arguments, name) for name in ("iops", "time_scale")}
-    parameters = replace(
-        parameters, **{name: value for name, value in overrides.items() if value is not None})
+    overrides = {name: value for name in ("iops", "time_scale", "written_fraction", "variant")
+                 if (value := getattr(arguments, name)) is not None}
+    # A scenario may derive other parameters from the overrides, but does not replace them.
+    parameters = replace(SCENARIOS[arguments.name].adjust_parameters(
+        replace(SIZES[arguments.size], **overrides), arguments.size), **overrides)
     output_directory = arguments.output_directory or REPOSITORY_ROOT / "results" / "-".join(
-        [arguments.name, arguments.size, *arguments.inject_bug])
+        filter(None, [arguments.name, arguments.size, arguments.variant, *arguments.inject_bug]))
     output_directory.mkdir(parents=True, exist_ok=True)
     for name in ("result.json", "report.html"):
         (output_directory / name).unlink(missing_ok=True)

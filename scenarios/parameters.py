@@ -43,6 +43,12 @@ class Parameters:
     affected_fill_size: int = 0
     # Fully written volumes in zone a, each with a writer.
     large_volume_sizes: tuple[int, ...] = ()
+    # Of each zone. See `dev up --domains`.
+    domain_count: int = 0
+    # Of each volume, in a scenario that derives its fill sizes from it.
+    written_fraction: float | None = None
+    # One of the scenario's `variants`.
+    variant: str | None = None
     log_size_limit: int = 48 * MIB
     caller_count: int = 10_000
     backlog_request_count: int = 200_000

@@ -106,7 +106,8 @@ def wait_for_no_surplus(run: Run) -> None:
         if statuses["a"]["provisioned_bytes"] > expected_bytes["a"]:
             discard_unproven_copies(run)
         return all(status["provisioned_bytes"] == expected_bytes[zone]
-                   and status["active_count"] == 0 for zone, status in statuses.items())
+                   and status["active_count"] + status["standby_count"] == 0
+                   for zone, status in statuses.items())
 
     try:
         wait_for_api(has_no_surplus, "abandoned copies are deleted")

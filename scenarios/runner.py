@@ -124,6 +124,7 @@ def run_under_load(
             write_at_mark=parameters.writes_at_mark))
         # Not in a `with` statement, which would leave the process behind if the prefill failed.
         load.__enter__()
+        scenario.prepare_zone(testbed)
         monitor = Monitor(testbed, listing)
         run = Run(testbed, result, generator, listing, fill_sizes, writer_ids & fill_sizes.keys(),
                   load, monitor)

@@ -13,10 +13,13 @@ from typing import Any
 from harness import BINARY_DIRECTORY, Cluster, Process, wait_until
 from harness.api import ApiLoad
 from harness.cluster import wait_until_paused
+from harness.namespace import enter_namespace
 from scenarios.network import Firewall, widen_client_ports
 from scenarios.operator_api import ApiUnavailableError, Listing, OperatorApi
 from scenarios.parameters import ZONES, Parameters
 from scenarios.resources import Usage, read_usage, set_session_niceness
+
+CONTROL_PLANE_ROLES = ("etcd", "controller", "placement")
 
 
 def get_cluster_options(parameters: Parameters) -> dict[str, Any]:
@@ -24,6 +27,7 @@ def get_cluster_options(parameters: Parameters) -> dict[str, Any]:
     counts = [first_count + parameters.added_server_count, *other_counts]
     return {
         "netns": True,
+        "domains": parameters.domain_count or False,
         "servers_per_zone": ",".join(map(str, counts)),
         "server_capacity": f"{parameters.server_capacity}B",
         "server_bandwidth": f"{parameters.server_bandwidth}B/s",
@@ -67,9 +71,7 @@ class Testbed:
         self.firewall.install_rules(servers, self.select_processes("placement"))
         self.servers = servers[:parameters.server_counts[0]]
         if parameters.copy_fraction is not None:
-            cluster.cli.run(
-                "recovery", "set-budget", "--zone", "a", f"{100 * parameters.budget_fraction:g}%",
-                "--copy-limit", f"{100 * parameters.copy_fraction:g}%")
+            self.set_budget(parameters.budget_fraction, parameters.copy_fraction)
         self.added_servers = servers[parameters.server_counts[0]:]
         if self.added_servers:
             cluster.stop_processes(*get_names(self.added_servers))
@@ -111,6 +113,11 @@ class Testbed:
             lambda: self.api.list_volumes(zone), f"zone {zone} lists its volumes")
         return listing
 
+    def set_budget(self, budget_fraction: float, copy_fraction: float | None = None) -> None:
+        limit = () if copy_fraction is None else ("--copy-limit", f"{100 * copy_fraction:g}%")
+        self.cluster.cli.run(
+            "recovery", "set-budget", "--zone", "a", f"{100 * budget_fraction:g}%", *limit)
+
     def update_recovery_settings(self, **settings: object) -> None:
         wait_for_api(lambda: self.api.call("PATCH", "/v1/zones/a/recovery", settings),
                      f"placement accepts {settings}")
@@ -119,6 +126,30 @@ class Testbed:
         """Returns the process of zone a that the servers are connected to."""
         return max(self.select_processes(role),
                    key=lambda process: self.read_usage(process).descriptor_count)
+
+    def move_leader(self, process: Process) -> None:
+        """Makes `process` the leader among those of its role in zone a."""
+        if process.role == "etcd":
+            member_id = self._run_etcdctl([process], "endpoint", "status")[0]["Status"]["header"][
+                "member_id"]
+            self._run_etcdctl(self.select_processes("etcd"), "move-leader", f"{member_id:x}")
+            return
+        others = [other for other in self.select_processes(process.role)
+                  if other.name != process.name]
+        self.cluster.stop_processes(*get_names(others))
+        wait_for_api(lambda: self.api.list_servers() and self.api.get_recovery_status(),
+                     f"{process.name} leads")
+        self.start_processes(others)
+
+    def _run_etcdctl(self, members: Sequence[Process], *arguments: str) -> Any:
+        directory = members[0].config_path.parent
+        with enter_namespace(self.router_namespace):
+            output = subprocess.run(
+                ["etcdctl", "--endpoints", ",".join(f"https://{item.address}" for item in members),
+                 "--cacert", directory / "ca.pem", "--cert", directory / "certificate.pem",
+                 "--key", directory / "key.pem", "--write-out", "json", *arguments],
+                check=True, stdout=subprocess.PIPE, text=True).stdout
+        return json.loads(output)
 
     def read_usage(self, process: Process) -> Usage:
         return read_usage(self._processes[process.name].pid)

@@ -1,4 +1,5 @@
 from scenarios.faults.base import Scenario
+from scenarios.faults.domain_loss import DomainLoss
 from scenarios.faults.gray_failure import GrayFailure
 from scenarios.faults.link_flap import IsolationFlap, LinkCut, LinkFlap
 from scenarios.faults.mass_loss import MassLoss
@@ -15,6 +16,7 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "link-cut": LinkCut,
     "isolation-flap": IsolationFlap,
     "mass-loss": MassLoss,
+    "domain-loss": DomainLoss,
     "placement-outage": PlacementOutage,
     "sick-zone": SickZone,
     "control-plane-outage": ControlPlaneOutage,

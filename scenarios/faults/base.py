@@ -20,6 +20,8 @@ class Scenario(ABC):
     is_whole_zone_affected = False
     # Whether zones b and c take API calls throughout, for the check of P5.
     has_api_probe = True
+    # Descriptions, by the values of --variant.
+    variants: dict[str, str] = {}
 
     @classmethod
     def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
@@ -31,6 +33,9 @@ class Scenario(ABC):
 
     def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
         return generator.sample(servers, round(STORM_FRACTION * len(servers)))
+
+    def prepare_zone(self, testbed: Testbed) -> None:
+        """Runs once the volumes are filled, before anything is measured."""
 
     @abstractmethod
     def inject_faults(self, run: Run) -> None:

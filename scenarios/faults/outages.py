@@ -7,8 +7,7 @@ from harness import Process
 from scenarios.faults.base import Scenario, find_maximum
 from scenarios.measures import compute_counter_increase, summarize_stalls
 from scenarios.run import Run
-
-CONTROL_PLANE_ROLES = ("etcd", "controller", "placement")
+from scenarios.testbed import CONTROL_PLANE_ROLES
 
 
 class ControlPlaneOutage(Scenario):

@@ -53,6 +53,14 @@ def test_scenario_violates_no_promise(data_directory, name):
     assert (exit_code, violated) == (0, [])
 
 
+def test_domain_loss_without_labels_loses_both_replicas(data_directory, tmp_path):
+    exit_code, violated, _ = run_scenario(
+        "domain-loss", data_directory, tmp_path, "--variant=no-domains")
+    assert exit_code == 1
+    assert [name.split(":")[0] for name in violated] == [
+        "volumes that lost both replicas", "reads resume before the domain returns"]
+
+
 @pytest.mark.parametrize("name, bugs, expected_prefixes", [
     ("isolation-flap", "naive_recovery", ["P4", "recovery traffic after the heal"]),
     ("link-flap", "naive_recovery", ["bytes copied or rejoined"]),

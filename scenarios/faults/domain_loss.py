@@ -1,0 +1,195 @@
+"""One of a zone's three failure domains loses power, with its control host, and returns."""
+
+import math
+import random
+import time
+from dataclasses import replace
+
+from harness import MIB, Process
+from scenarios.faults.base import Scenario, find_maximum
+from scenarios.faults.link_flap import PERIOD_SECONDS
+from scenarios.measures import compute_counter_increase, summarize_stalls
+from scenarios.parameters import MEGABYTE, REJOIN_SHARE, Parameters
+from scenarios.promises import CHUNK_SIZE
+from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
+from scenarios.testbed import CONTROL_PLANE_ROLES, Testbed, get_names, wait_for_api
+
+DOMAIN_COUNT = 3
+OUTAGE_SECONDS = 300
+PROVISIONED_FRACTION = 0.92
+# Above it, three copies of every volume do not fit.
+MAX_STANDBY_WRITTEN_FRACTION = 0.7
+# kInventoryTimeout in src/placement/timing.h, and a margin.
+SWEEP_SECONDS = 6
+# A standby counts as 1 MiB of provisioned space, so those of smaller volumes would not fit in 8%.
+VOLUME_SIZE = 30 * CHUNK_SIZE
+SMALL_SERVER_COUNT = 9
+# A returned server keeps a standby that nobody continues for this long, and then only as a cache.
+ABANDONED_COPY_SECONDS = 15
+
+
+def is_in_lost_domain(process: Process) -> bool:
+    """The first one, as `dev up --domains` deals them, also in a control without labels."""
+    return int(process.name.rsplit("-", 1)[1]) % DOMAIN_COUNT == 1
+
+
+class DomainLoss(Scenario):
+    """Volumes that lose both members count in every figure."""
+
+    are_victims_unreadable = False
+    standby_count = 0
+    variants = {
+        "leaders": "the domain has the leaders of the controller, placement and etcd",
+        "placement": "placement is down as well",
+        "flap": "the domain keeps its power, and again and again reaches nothing",
+        "no-standbys": "no volume has a standby, which must miss the write stall's target",
+        "no-domains": "the servers have no labels, which must fail",
+    }
+
+    @classmethod
+    def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
+        """Volumes are small, so that the written share is real, and copying them all would take
+        longer than the outage."""
+        written_fraction = parameters.written_fraction or 0.5
+        volume_size = parameters.volume_size if size == "full" else VOLUME_SIZE
+        fill_size = math.ceil(round(written_fraction * volume_size) / CHUNK_SIZE) * CHUNK_SIZE
+        server_count = (SMALL_SERVER_COUNT if size == "small"
+                        else math.ceil(parameters.server_counts[0] / DOMAIN_COUNT) * DOMAIN_COUNT)
+        slot_count = math.ceil(
+            2 * parameters.volume_counts[0] / parameters.server_counts[0] / PROVISIONED_FRACTION)
+        volume_count = int(PROVISIONED_FRACTION * slot_count * server_count / 2)
+        lost_bytes = 2 * volume_count * fill_size / DOMAIN_COUNT
+        bandwidth = 125 * MEGABYTE
+        copy_fraction = (lost_bytes / (1.25 * OUTAGE_SECONDS * parameters.time_scale)
+                         / (server_count * bandwidth))
+        return replace(
+            parameters, domain_count=0 if parameters.variant == "no-domains" else DOMAIN_COUNT,
+            server_counts=(server_count, 3, 3), volume_counts=(volume_count, 3, 3),
+            volume_size=volume_size, large_volume_sizes=(),
+            server_capacity=math.ceil(slot_count * volume_size / MIB) * MIB,
+            fill_sizes=(fill_size, *parameters.fill_sizes[1:]), written_fraction=written_fraction,
+            writer_fraction=1, writes_at_mark=True, server_bandwidth=bandwidth,
+            budget_fraction=REJOIN_SHARE + copy_fraction, copy_fraction=copy_fraction)
+
+    def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
+        return list(filter(is_in_lost_domain, servers))
+
+    def prepare_zone(self, testbed: Testbed) -> None:
+        variant = testbed.parameters.variant
+        for role in CONTROL_PLANE_ROLES:
+            testbed.move_leader(next(
+                process for process in testbed.select_processes(role)
+                if is_in_lost_domain(process) == (variant == "leaders")))
+        if variant == "no-standbys":
+            testbed.update_recovery_settings(is_standby_enabled=False)
+            return
+        # A real zone has had days to build its standbys.
+        testbed.set_budget(0.2)
+        testbed.update_recovery_settings(standby_threshold_bytes=1)
+        self._wait_for_standbys(testbed)
+        testbed.set_budget(testbed.parameters.budget_fraction, testbed.parameters.copy_fraction)
+
+    def _wait_for_standbys(self, testbed: Testbed) -> None:
+        """Until two sweeps of placement have started no further one, and all are filled."""
+        counts: list[int] = []
+
+        def is_settled() -> bool:
+            time.sleep(SWEEP_SECONDS / 2)
+            status = testbed.api.get_recovery_status()
+            counts.append(status["standby_count"])
+            is_final = (counts[-1] == testbed.parameters.volume_counts[0]
+                        or len(counts) > 4 and counts[-1] <= counts[-5])
+            return is_final and bool(
+                status["copied_bytes_total"] >= counts[-1] * testbed.parameters.fill_sizes[0])
+
+        wait_for_api(is_settled, "the standbys are filled", 10 * RECOVERY_TIMEOUT_SECONDS)
+        self.standby_count = counts[-1]
+
+    def inject_faults(self, run: Run) -> None:
+        testbed = run.testbed
+        processes = [process for process in testbed.select_processes("server", *CONTROL_PLANE_ROLES)
+                     if is_in_lost_domain(process)
+                     or (run.parameters.variant, process.role) == ("placement", "placement")]
+        self.outage_seconds = run.scale_duration(OUTAGE_SECONDS)
+        self.started_at = run.record_event(f"a domain with {len(self.victims)} servers is lost")
+        if run.parameters.variant == "flap":
+            self._flap_links(run, processes)
+        else:
+            # A host without power resets no connection, so its peers have to wait for timeouts.
+            testbed.firewall.set_isolated(processes)
+            testbed.kill_processes(processes)
+            self._observe_outage(run, self.outage_seconds)
+        self.returned_at = run.record_event("the domain returns")
+        testbed.firewall.set_isolated([])
+        testbed.start_processes(processes)
+        self.redundant_at = run.wait_for_redundancy()
+        time.sleep(run.scale_duration(120, minimum_seconds=ABANDONED_COPY_SECONDS))
+        self.final_listing = testbed.list_volumes()
+
+    def _observe_outage(self, run: Run, seconds: float) -> None:
+        mark_index = run.add_mark()
+        time.sleep(seconds)
+        self.outage_listing = run.record_write_gate(mark_index, self.victims)
+
+    def _flap_links(self, run: Run, processes: list[Process]) -> None:
+        """The whole domain follows one schedule, as when its uplink flaps."""
+        shortest, longest = PERIOD_SECONDS[0], run.scale_duration(PERIOD_SECONDS[1], 4)
+        while True:
+            down_seconds, up_seconds = (
+                shortest * (longest / shortest) ** run.random.random() for _ in range(2))
+            run.testbed.firewall.set_isolated(processes)
+            self._observe_outage(run, down_seconds)
+            if time.monotonic() + up_seconds >= self.started_at + self.outage_seconds:
+                return
+            run.testbed.firewall.set_isolated([])
+            time.sleep(up_seconds)
+
+    def evaluate(self, run: Run) -> None:
+        result = run.result
+        victim_names = get_names(self.victims)
+        affected_ids = run.initial_listing.find_volumes_on(victim_names)
+        result.add_check("volumes that lost both replicas",
+                         len(run.initial_listing.find_volumes_on(victim_names, member_count=2)))
+        read_stall = find_maximum(run.list_stalls(affected_ids, self.started_at, kind="read_stall"))
+        # Reads that wait for the domain's return stall for about the whole outage.
+        result.add_check("reads resume before the domain returns: read stall max, s", read_stall,
+                         "<=", 0.8 * self.outage_seconds)
+        result.add_target("read stall: max, s", read_stall, "<=", 5)
+        stalls = summarize_stalls(run.list_stalls(affected_ids, self.started_at))
+        waiting_ids = self.outage_listing.find_volumes_on(victim_names)
+        self._evaluate_write_stall(run, stalls, affected_ids - waiting_ids)
+        result.measures["fault"] = {
+            "write_stall": stalls, "outage_seconds": self.outage_seconds,
+            "standby_count": self.standby_count, "affected_volume_count": len(affected_ids),
+            "volume_count_waiting_at_the_return": len(waiting_ids),
+            "copy_floor_seconds": (run.sum_stored_bytes(affected_ids)
+                                   / run.parameters.copy_bytes_per_second),
+            "recovery_bytes": compute_counter_increase(
+                run.monitor.counters, self.started_at, self.returned_at)}
+        self._evaluate_return(run, affected_ids)
+
+    def _evaluate_write_stall(
+        self, run: Run, stalls: dict[str, float | None], recovered_ids: set[str]
+    ) -> None:
+        if (run.parameters.written_fraction or 0) > MAX_STANDBY_WRITTEN_FRACTION:
+            floor = run.sum_stored_bytes(recovered_ids) / run.parameters.copy_bytes_per_second
+            run.result.add_target(
+                "write stall of the volumes that found space: max, s",
+                find_maximum(run.list_stalls(recovered_ids, self.started_at)), "<=", 1.25 * floor)
+            return
+        election_seconds = 3 if run.parameters.variant in ("leaders", "placement") else 0
+        for name, limit in (("p99", 5), ("max", 10)):
+            run.result.add_target(f"write stall over the whole fault: {name}, s",
+                                  stalls[f"{name}_seconds"], "<=", limit + election_seconds)
+
+    def _evaluate_return(self, run: Run, affected_ids: set[str]) -> None:
+        domains = {server.name: server.domain or server.name for server in run.testbed.servers}
+        run.result.add_target("volumes with both replicas in one domain after the return", sum(
+            len({domains[name] for name in self.final_listing.get_members(volume_id)}) == 1
+            for volume_id in run.fill_sizes), "<=", 0)
+        sent_bytes = compute_counter_increase(
+            run.monitor.counters, self.returned_at, self.final_listing.started_at)
+        run.result.measures["after_the_return"] = {
+            "seconds_to_full_redundancy": self.redundant_at - self.returned_at,
+            "recovery_bytes": sent_bytes,
+            "affected_stored_bytes": run.sum_stored_bytes(affected_ids)}
