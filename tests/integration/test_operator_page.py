@@ -65,7 +65,7 @@ def test_page_says_why_it_has_no_access(cluster):
 
 
 def test_page_follows_failures_with_one_zone_dark(start_cluster):
-    cluster = start_cluster(zones=2)
+    cluster = start_cluster(zones=2, domains=2)
     api = Api.load(cluster.config_path)
     volume = cluster.create_volume("orders")
     cluster.set_budget("0")
@@ -87,6 +87,8 @@ def test_page_follows_failures_with_one_zone_dark(start_cluster):
         page.wait_for_text("[data-zone=a] .stalls", "orders")
         page.wait_for_text("[data-zone=a] .flagged", f"{volume['mirror']}\tdown\tStart it")
         assert page.count_elements("[data-zone=a] .racks .down") == 2
+        for domain in ("a-domain-1", "a-domain-2"):
+            assert f"{domain}: 1/2 up" in page.get_text("[data-zone=a]")
         # The servers that are up hold nothing.
         assert "Spare\n100%" in page.get_text("[data-zone=a] .figures")
         for scheme in ("light", "dark"):

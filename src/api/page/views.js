@@ -21,9 +21,9 @@ function openRegion(zones) {
 
 function createServerTable(title, zone, servers) {
   return createSection("servers", title, formatCount(servers.length), createTable(
-    ["Server", "Rack", "State", "Provisioned", "Primaries", "Mirrors"],
+    ["Server", "Domain", "Rack", "State", "Provisioned", "Primaries", "Mirrors"],
     servers.map((server) => [
-      linkServer(zone.name, server.name), server.rack, server.label,
+      linkServer(zone.name, server.name), server.domain ?? "", server.rack, server.label,
       `${formatBytes(server.provisioned_bytes)} of ${formatBytes(server.capacity_bytes)}`,
       formatCount(server.primary_count), formatCount(server.mirror_count)])));
 }
@@ -54,7 +54,8 @@ function openServer(zones, signal, zoneName, name) {
         createText("remedy", server.remedy),
         createText("", server.retention_reason && `It ${server.retention_reason}.`),
         createFigures([
-          ["Zone", createLink(zoneName, "zone", zoneName)], ["Rack", server.rack], ["Address", server.address],
+          ["Zone", createLink(zoneName, "zone", zoneName)], ["Domain", server.domain ?? "none"], ["Rack", server.rack],
+          ["Address", server.address],
           ["Provisioned", `${formatBytes(server.provisioned_bytes)} of ${formatBytes(server.capacity_bytes)}`],
           ["Primaries", formatCount(server.primary_count)], ["Mirrors", formatCount(server.mirror_count)]]),
       ] : createText("error", `Zone ${zoneName} has no such server.`)),
@@ -146,7 +147,7 @@ function openSearch(allZones, signal, text = "") {
   const feeds = zones.map((zone) => createVolumeFeed(signal, zone.name, { search: query }));
   const isMatch = (name) => name.toLowerCase().includes(query.toLowerCase());
   return () => createCard({ id: "results" }, `Search for ${text}`, null, zones.map((zone, index) => {
-    const servers = zone.listServers().filter((server) => isMatch(server.name) || isMatch(server.rack));
+    const servers = zone.listServers().filter((server) => [server.name, server.rack, server.domain ?? ""].some(isMatch));
     const title = `Servers in zone ${zone.name}${servers.length > LISTING_LIMIT ? `, of ${servers.length}` : ""}`;
     return [feeds[index].render((data) => createVolumeTable(`Volumes in zone ${zone.name}`, data)),
       zone.controller.renderWithoutError(() =>

@@ -19,6 +19,21 @@ const LEGEND = {
 // Placement's entries are segments. Their ids differ from their volume's only in the last ten bits.
 const getVolumeKey = (id) => BigInt(`0x${id.slice(-16)}`) >> 10n;
 
+function groupBy(items, getKey) {
+  const groups = new Map(items.map((item) => [getKey(item), []]));
+  for (const item of items) groups.get(getKey(item)).push(item);
+  return groups;
+}
+
+function renderSpread(status) {
+  return [
+    status.shared_domain_count > 0 && `Volumes with both replicas in one domain: ${formatCount(status.shared_domain_count)}`,
+    status.shared_domain_standby_count > 0
+      && `Standbys in a replica's domain: ${formatCount(status.shared_domain_standby_count)}`,
+    status.are_standbys_held_down && "New standbys wait for the failed servers to return",
+  ].filter(Boolean).map((text) => createText("notice", text));
+}
+
 export class Zone {
   traffic = new TrafficChart();
 
@@ -66,7 +81,7 @@ export class Zone {
       createStatus(...this.classifyState()),
       this.controller.render(({ summary }) => this.renderSummary(summary, servers)),
       this.renderStalls(rowLimit),
-      this.placement.render((status) => [this.traffic.render(status), renderQueue(status)]),
+      this.placement.render((status) => [this.traffic.render(status), renderQueue(status), renderSpread(status)]),
       this.controller.renderWithoutError(() => this.renderServers(servers, rowLimit)));
   }
 
@@ -87,12 +102,15 @@ export class Zone {
 
   renderServers(servers, rowLimit) {
     const flaggedServers = servers.filter((server) => server.remedy.length > 0);
-    const racks = new Map(servers.map((server) => [server.rack, []]));
-    for (const server of servers) racks.get(server.rack).push(this.renderServerCell(server));
+    const domains = [...groupBy(servers, (server) => server.domain ?? "")]
+      .sort(([left], [right]) => compareNames(left, right));
+    const hasDomains = domains.some(([name]) => name !== "");
     return [
-      createSection("", "Servers by rack", null,
-        createElement("div", { class: `racks ${servers.length <= MAX_SPARSE_SERVER_COUNT ? "sparse" : ""}` },
-          [...racks].map(([name, cells]) => createElement("div", { class: "rack" }, name, createElement("div", {}, cells)))),
+      createSection("", hasDomains ? "Servers by domain and rack" : "Servers by rack", null,
+        domains.map(([name, members]) => [
+          hasDomains && createText("domain",
+            `${name || "No domain"}: ${members.filter((server) => server.is_up).length}/${members.length} up`),
+          this.renderRacks(members, servers.length <= MAX_SPARSE_SERVER_COUNT)]),
         createText("legend", Object.entries(LEGEND).map(([className, text]) =>
           createElement("span", {}, createElement("i", { class: `server ${className}` }), text)))),
       flaggedServers.length > 0 && createSection("flagged", "Servers to look at",
@@ -100,6 +118,12 @@ export class Zone {
         createTable(["Rack", "Server", "State", "What to do"], flaggedServers.slice(0, rowLimit)
           .map((server) => [server.rack, linkServer(this.name, server.name), server.label, server.remedy]))),
     ];
+  }
+
+  renderRacks(servers, isSparse) {
+    return createElement("div", { class: `racks ${isSparse ? "sparse" : ""}` },
+      [...groupBy(servers, (server) => server.rack)].map(([name, members]) => createElement("div", { class: "rack" },
+        name, createElement("div", {}, members.map((server) => this.renderServerCell(server))))));
   }
 
   // The keyboard skips these. The zone's view has a table of all servers.
