@@ -13,8 +13,6 @@ constexpr Duration kCutoverTime = milliseconds(10);
 // A running copy sends the blocks that are written. One that resumes sends their 256 KiB chunks, of
 // which, with skewed addresses, three of four writes find theirs dirty already.
 constexpr double kResumedBytesPerWrite = 64 * kKiB;
-// A copy's watermark is about this much older than its data.
-constexpr double kWatermarkLagSeconds = 0.2;
 
 }  // namespace
 
@@ -97,9 +95,8 @@ void FluidZone::begin_copy(std::size_t source, PairId id) {
       mark_inventory_changed(copy.target);
     } else if (Candidate& resumed = candidate->second;
                resumed.stored_bytes >= static_cast<double>(get_volume(id).stored_bytes)) {
-      const double write_count = resumed.missing_bytes / kMeanWriteBytes +
-                                 kWatermarkLagSeconds * get_volume(id).writes_per_second;
-      resumed.missing_bytes = std::min(resumed.stored_bytes, write_count * kResumedBytesPerWrite);
+      resumed.missing_bytes = std::min(
+          resumed.stored_bytes, count_writes_after_watermark(id, resumed) * kResumedBytesPerWrite);
     }
     if (are_copies_instant_) {
       candidate->second.stored_bytes = static_cast<double>(get_volume(id).stored_bytes);
@@ -131,6 +128,17 @@ bool FluidZone::prepare_candidate(std::size_t server, PairId id, bool is_standby
   return true;
 }
 
+void FluidZone::complete_standbys() {
+  for (PairId id(1); id <= volumes_.size(); id = PairId(id + 1)) {
+    const placement::Task* task = scheduler_->get_queue().find_task(id);
+    if (task == nullptr || !task->is_standby()) continue;
+    const std::size_t target = scheduler_->get_zone().get_node(*task->move->target).id - 1;
+    if (servers_[target].candidates.contains(id) || !prepare_candidate(target, id, true)) continue;
+    Candidate& candidate = servers_[target].candidates.at(id);
+    candidate.stored_bytes = std::exchange(candidate.missing_bytes, 0);
+  }
+}
+
 void FluidZone::fail_copy(std::size_t source, PairId id) {
   servers_[source].copies.at(id).state = pb::CopyReport::TARGET_UNREACHABLE;
   request_report(source);
@@ -145,6 +153,13 @@ bool FluidZone::is_grant_void(std::size_t source, PairId id, const Copy& copy) c
 std::uint64_t FluidZone::get_sequence(PairId id, Time time) const {
   return 1 + static_cast<std::uint64_t>(get_volume(id).writes_per_second *
                                         to_seconds(time.time_since_epoch()));
+}
+
+double FluidZone::count_writes_after_watermark(PairId id, const Candidate& candidate) const {
+  // A copy's watermark is about this much older than its data.
+  constexpr double kWatermarkLagSeconds = 0.2;
+  return candidate.missing_bytes / kMeanWriteBytes +
+         kWatermarkLagSeconds * get_volume(id).writes_per_second;
 }
 
 double FluidZone::get_dirty_rate(PairId id) const {
@@ -198,7 +213,7 @@ void FluidZone::update_copy(std::size_t source, PairId id) {
   } else {
     copy.state = pb::CopyReport::CUTTING_OVER;
     request_report(source);
-    schedule_copy_event(source, id, kCutoverTime, &FluidZone::commit_cutover);
+    schedule_copy_event(source, id, kCutoverTime + queue_commit(), &FluidZone::commit_cutover);
   }
   meter_.add_rate(copy.wire_rate, now_);
 }

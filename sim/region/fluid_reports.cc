@@ -25,7 +25,15 @@ void FluidZone::report_periodically(std::size_t server) {
       expired_ids.push_back(id);
     }
   }
-  for (const PairId id : expired_ids) remove_candidate(server, id);
+  for (const PairId id : expired_ids) {
+    // As on a real server, a complete copy that nobody continues becomes a cached copy.
+    const Candidate& candidate = servers_[server].candidates.at(id);
+    if (candidate.stored_bytes >= static_cast<double>(get_volume(id).stored_bytes)) {
+      servers_[server].cached_copies[id] = *candidate.abandoned_at;
+      servers_[server].is_inventory_outdated = true;
+    }
+    remove_candidate(server, id);
+  }
   if (!servers_[server].is_up || !is_placement_up_) return;
   send_report(server);
   servers_[server].confirmed_report_at = now_;
@@ -144,6 +152,12 @@ void FluidZone::describe_pair(std::size_t server, PairId id, ReportEncoder::Sect
     entry.set_volume_id(id);
     entry.set_size_bytes(get_volume(id).size_bytes);
     entry.set_stored_bytes(static_cast<std::uint64_t>(candidate.stored_bytes));
+    if (candidate.stored_bytes >= static_cast<double>(get_volume(id).stored_bytes)) {
+      const auto missing_count =
+          static_cast<std::uint64_t>(std::ceil(count_writes_after_watermark(id, candidate)));
+      entry.set_watermark(
+          std::max(1UL, placement::subtract_saturating(get_sequence(id, now_), missing_count)));
+    }
     entry.set_is_standby(!candidate.is_reserved);
     entry.set_is_reserved_standby(candidate.is_standby && candidate.is_reserved);
   }

@@ -149,8 +149,23 @@ void FluidZone::handle_fault(std::size_t server, Duration detection_time) {
   }
   for (const auto& [source, id] : copies) update_copy(source, id);
   schedule_event(detection_time, [this, server] {
-    for (const PairId id : servers_[server].pair_ids) update_pair(id);
+    for (const PairId id : servers_[server].pair_ids) {
+      const auto [primary, mirror] = get_volume(id).members;
+      const bool needs_failover =
+          primary == server && !servers_[primary].is_up && servers_[mirror].is_up;
+      if (needs_failover && options_.commits_per_second > 0) {
+        schedule_event(queue_commit(), [this, id] { update_pair(id); });
+      } else {
+        update_pair(id);
+      }
+    }
   });
+}
+
+Duration FluidZone::queue_commit() {
+  if (options_.commits_per_second == 0) return {};
+  commits_end_at_ = std::max(commits_end_at_, now_) + from_seconds(1 / options_.commits_per_second);
+  return commits_end_at_ - now_;
 }
 
 void FluidZone::update_pair(PairId id) {

@@ -30,6 +30,8 @@ struct ZoneOptions {
   // Whether the servers say that a relay may serve their writers. None ever does in this model.
   bool is_relay_possible = false;
   bool has_snapshots = false;  // A nearly full server then reports low space.
+  // The controller commits this many failovers and cutovers a second, in turn. 0 is no limit.
+  double commits_per_second = 0;
   placement::Policy policy;
   placement::Settings settings;
 };
@@ -60,7 +62,8 @@ struct FluidVolume {
 
 // A zone of servers that move data as a fluid at their granted rates, under the production
 // Scheduler. It models what placement can affect: reports, grants, latencies, space, and the race
-// between rejoin and copy. It does not model disks, tenant traffic or the controller.
+// between rejoin and copy. It does not model disks or tenant traffic, and of the controller only
+// its rate of commits.
 class FluidZone {
  public:
   static constexpr Duration kDetectionTime = std::chrono::seconds(1);
@@ -134,9 +137,13 @@ class FluidZone {
   void replace_leader();
   // While placement is down, reports are lost and grants expire. It returns as a new leader.
   void set_placement_up(bool is_up);
+  // It commits nothing for this long. Needs ZoneOptions::commits_per_second.
+  void pause_controller(Duration duration) { commits_end_at_ = now_ + duration; }
   void set_stored_bytes(PairId id, std::uint64_t stored_bytes);
   // While set, a new copy is complete at once. A new zone otherwise takes an hour to settle.
   void set_copies_instant(bool is_instant) { are_copies_instant_ = is_instant; }
+  // Fills every planned standby at once, whether or not it has a grant.
+  void complete_standbys();
   void clear_cached_copies(std::size_t server) { servers_[server].cached_copies.clear(); }
 
   void run_for(Duration duration);
@@ -185,6 +192,8 @@ class FluidZone {
   void update_pair(PairId id);
   void send_log_tail(const FluidVolume& volume);
   void end_degradation(PairId id);
+  // Queues one record at the controller, and returns the time until it is committed.
+  Duration queue_commit();
   void mark_changed(std::size_t server);
   void mark_inventory_changed(std::size_t server);
   [[nodiscard]] bool are_connected(std::size_t first, std::size_t second) const;
@@ -219,6 +228,7 @@ class FluidZone {
   [[nodiscard]] bool is_grant_void(std::size_t source, PairId id, const Copy& copy) const;
   // Counts the writes up to `time`, from 1.
   [[nodiscard]] std::uint64_t get_sequence(PairId id, Time time) const;
+  [[nodiscard]] double count_writes_after_watermark(PairId id, const Candidate& candidate) const;
   [[nodiscard]] double get_dirty_rate(PairId id) const;
 
   ZoneOptions options_;
@@ -230,6 +240,7 @@ class FluidZone {
   bool is_placement_up_ = true;
   bool are_copies_instant_ = false;
   Time scheduler_due_at_;
+  Time commits_end_at_;
   Duration scheduler_time_{};
   Duration longest_scheduler_call_{};
 

@@ -38,6 +38,12 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--size-sigma", options.size_sigma)->check(CLI::Range(0.0, 3.0));
   app.add_option("--fill", options.fill_fraction)->check(fraction);
   app.add_option("--rack-size", options.zone.servers_per_rack)->check(CLI::Range(1, 20));
+  app.add_option("--domains", options.zone.domain_count,
+                 "Failure domains; 3 in the domain scenarios")
+      ->check(CLI::Range(0, 100));
+  app.add_option("--commit-rate", options.zone.commits_per_second,
+                 "Of the controller, per second; 0 is no limit; 18000 in the domain scenarios")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--written", options.written_fraction, "Fraction of each volume")->check(fraction);
   const CLI::AsSizeValue size(false);
   app.add_option("--segment-size", options.segment_bytes, "Of all larger volumes")
@@ -88,6 +94,11 @@ int run_program(int argument_count, char** arguments) {
                      "Seconds, at each end of link-flap");
   add_seconds_option(app, "--max-flap-period", options.max_flap_period, "In seconds");
   CLI11_PARSE(app, argument_count, arguments);
+  if (options.name.starts_with("domain-")) {
+    if (app.count("--domains") == 0) options.zone.domain_count = 3;
+    // The real controller committed 33,139 failovers in 1.8 s (journal/failure-domains.md).
+    if (app.count("--commit-rate") == 0) options.zone.commits_per_second = 18'000;
+  }
 
   const Result<ScenarioResult> result = run_scenario(options);
   if (!result.ok()) {

@@ -28,6 +28,8 @@ constexpr Duration kFlapStep = milliseconds(100);
 constexpr Duration kTakeoverTime = seconds(2);
 // The servers of a zone start within this time of its power's return.
 constexpr Duration kBootSpread = seconds(3);
+// How long the zone is observed after a domain has returned.
+constexpr Duration kRestorationTime = seconds(120);
 
 std::vector<FluidVolume> draw_volumes(const ScenarioOptions& options, std::mt19937_64& random) {
   std::normal_distribution<double> draw_normal;
@@ -93,6 +95,7 @@ class Scenario {
     double victim_fraction;  // Of the servers; at least one.
     Duration outage;
     void (Scenario::*inject_faults)();
+    bool hits_domain = false;  // Its stalls include the volumes that lose both members.
   };
 
   static const std::map<std::string, Definition>& get_definitions() {
@@ -101,6 +104,9 @@ class Scenario {
         {"server-failures", {0, seconds(1800), &Scenario::pool_failures}},
         {"second-failure", {0, seconds(1800), &Scenario::lose_second_server}},
         {"rack-loss", {0, seconds(1800), &Scenario::lose_rack}},
+        {"domain-loss", {0, seconds(300), &Scenario::lose_domain, true}},
+        {"domain-loss-with-leaders", {0, seconds(300), &Scenario::lose_domain_with_leaders, true}},
+        {"domain-flap", {0, seconds(300), &Scenario::flap_links, true}},
         {"link-flap", {kFailedFraction, seconds(300), &Scenario::flap_links}},
         {"link-cut", {1, seconds(60), &Scenario::cut_links}},
         {"mass-loss", {kFailedFraction, seconds(600), &Scenario::lose_servers}},
@@ -117,8 +123,7 @@ class Scenario {
   ScenarioResult run() {
     fill_zone();
     choose_victims();
-    zone_->run_for(options_.warm_up);
-    zone_->set_copies_instant(false);
+    warm_up();
     measure_quiet_zone();
     fault_at_ = zone_->get_time();
     fault_ends_at_ = fault_at_ + options_.outage.value_or(definition_.outage);
@@ -166,12 +171,31 @@ class Scenario {
     }
   }
 
+  void warm_up() {
+    const Time end = zone_->get_time() + options_.warm_up;
+    while (options_.is_warm_up_instant && zone_->get_time() + seconds(1) <= end) {
+      zone_->run_for(seconds(1));
+      zone_->complete_standbys();
+    }
+    zone_->run_for(end - zone_->get_time());
+    zone_->set_copies_instant(false);
+  }
+
   void choose_victims() {
     victims_.resize(options_.zone.server_count);
     std::iota(victims_.begin(), victims_.end(), 0);
     std::ranges::shuffle(victims_, random_);
-    victims_.resize(std::max(
-        1L, std::lround(definition_.victim_fraction * static_cast<double>(victims_.size()))));
+    if (definition_.hits_domain) {
+      // Without labels, the racks that one of three domains would have.
+      const std::size_t domain_count =
+          options_.zone.domain_count > 0 ? options_.zone.domain_count : 3;
+      std::erase_if(victims_, [&](std::size_t server) {
+        return server / options_.zone.servers_per_rack % domain_count != 0;
+      });
+    } else {
+      victims_.resize(std::max(
+          1L, std::lround(definition_.victim_fraction * static_cast<double>(victims_.size()))));
+    }
     if (options_.affected_writer_stored_bytes == 0) return;
     for (const std::size_t server : victims_) {
       for (const PairId id : zone_->get_servers()[server].pair_ids) {
@@ -205,6 +229,7 @@ class Scenario {
     survey.complete(zone_->get_time());
     result_.figures["no_target_count"] =
         static_cast<double>(survey.get_findings().no_target_ids.size());
+    if (options_.zone.domain_count > 0) count_shared_domains("");
     double peer_count = 0;
     for (const placement::Node& node : zone_->get_scheduler().get_zone().get_nodes()) {
       peer_count += static_cast<double>(node.peers.size());
@@ -281,6 +306,49 @@ class Scenario {
     set_victims_up(false);
     run_while_degraded(fault_ends_at_);
     set_victims_up(true);
+  }
+
+  void lose_domain() {
+    set_victims_up(false);
+    end_domain_loss();
+  }
+
+  void lose_domain_with_leaders() {
+    set_victims_up(false);
+    zone_->pause_controller(kTakeoverTime);
+    zone_->set_placement_up(false);
+    zone_->run_for(kTakeoverTime);
+    zone_->set_placement_up(true);
+    end_domain_loss();
+  }
+
+  void end_domain_loss() {
+    run_while_degraded(fault_ends_at_);
+    zone_->run_for(fault_ends_at_ - zone_->get_time());
+    const pb::RecoveryStatus status = get_status();
+    const auto no_space = status.queued_count_by_reason().find("no_space");
+    auto& figures = result_.figures;
+    figures["writers_queued_at_return"] = static_cast<double>(status.waiting_writer_count());
+    figures["no_space_at_return"] = no_space == status.queued_count_by_reason().end()
+                                        ? 0
+                                        : static_cast<double>(no_space->second);
+    const double bytes = zone_->get_meter().get_total_bytes();
+    set_victims_up(true);
+    zone_->run_for(kRestorationTime);
+    figures["bytes_after_return"] = zone_->get_meter().get_total_bytes() - bytes;
+    figures["final_standby_count"] = static_cast<double>(get_status().standby_count());
+    count_shared_domains("final_");
+  }
+
+  // Placement's own counts, of the pairs and of the standbys.
+  void count_shared_domains(const std::string& prefix) {
+    placement::RiskSurvey survey(zone_->get_scheduler());
+    survey.complete(zone_->get_time());
+    const placement::RiskSurvey::Findings& findings = survey.get_findings();
+    result_.figures[prefix + "shared_domain_count"] =
+        static_cast<double>(findings.shared_domain_count);
+    result_.figures[prefix + "shared_domain_standby_count"] =
+        static_cast<double>(findings.shared_domain_standby_count);
   }
 
   void lose_placement() {
@@ -466,13 +534,18 @@ class Scenario {
     double timed_out_write_rate = 0;
     for (const auto& [id, volume] : collect_outcomes()) {
       if (volume.was_unavailable) ++unavailable_count;
-      if (!volume.stall || (volume.was_unavailable && definition_.victim_fraction < 1)) continue;
+      const bool is_counted =
+          !volume.was_unavailable || definition_.victim_fraction == 1 || definition_.hits_domain;
+      if (!volume.stall || !is_counted) continue;
       stalls.push_back(to_seconds(*volume.stall));
       write_rate += volume.writes_per_second;
       if (stalls.back() > kGuestTimeoutSeconds) timed_out_write_rate += volume.writes_per_second;
     }
     auto& figures = result_.figures;
     figures["unavailable_count"] = unavailable_count;
+    if (definition_.hits_domain && unavailable_count > 0) {
+      add_violation("{} volumes lost both members", unavailable_count);
+    }
     figures["exposure_volume_seconds"] = zone_->get_exposure_seconds();
     figures["copied_bytes"] = zone_->get_meter().get_total_bytes() - bytes_before_fault_;
     figures["cutover_count"] = count_cutovers() - cutovers_before_fault_;

@@ -12,7 +12,9 @@ namespace {
 
 ScenarioResult run_small_scenario(const std::string& name) {
   return run_scenario({.name = name,
-                       .zone = {.server_count = 60, .servers_per_rack = 4},
+                       .zone = {.server_count = 60,
+                                .servers_per_rack = 4,
+                                .domain_count = name.starts_with("domain-") ? 3U : 0U},
                        .volume_count = 3000,
                        .size_sigma = 1,
                        .warm_up = std::chrono::seconds(20),
@@ -54,6 +56,36 @@ TEST(ScenarioTest, HalfWrittenZoneStallsItsWritersForAtMostOneAndAHalfSeconds) {
   const ScenarioResult result = run_scenario(options).value();
   EXPECT_LE(result.figures.at("stall_p99"), 1.5);
   EXPECT_GE(result.figures.at("accurate_forecast_share"), 0.99);
+}
+
+TEST(ScenarioTest, DomainLossIsShortOnlyWithDomainsAndStandbys) {
+  // The survivors have room for the lost members' sizes.
+  ScenarioOptions options{.name = "domain-loss",
+                          .zone = {.server_count = 60,
+                                   .servers_per_rack = 4,
+                                   .domain_count = 3,
+                                   .commits_per_second = 1000},
+                          .volume_count = 3000,
+                          .size_sigma = 1,
+                          .fill_fraction = 0.5,
+                          .writer_fraction = 1,
+                          .warm_up = std::chrono::seconds(30),
+                          .is_warm_up_instant = true,
+                          .outage = std::chrono::seconds(60)};
+  options.zone.settings.standby_threshold_bytes = 1;
+  const ScenarioResult result = run_scenario(options).value();
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  // 1000 failovers and 2000 cutovers take 3 s.
+  EXPECT_THAT(result.figures.at("stall_p99"), testing::AllOf(testing::Gt(3), testing::Lt(5)));
+  EXPECT_EQ(result.figures.at("final_standby_count"), 3000);
+  EXPECT_EQ(result.figures.at("final_shared_domain_standby_count"), 0);
+
+  ScenarioOptions control = options;
+  control.zone.settings.is_standby_enabled = false;
+  EXPECT_GT(run_scenario(control)->figures.at("stall_p99"), 50);
+  options.zone.domain_count = 0;
+  EXPECT_THAT(run_scenario(options)->violations,
+              testing::Contains(testing::HasSubstr("lost both members")));
 }
 
 TEST(ScenarioTest, NaivePolicyViolatesTheBudget) {
