@@ -1333,6 +1333,7 @@ components:
         provisioned_bytes: *count
         degraded_count: *count
         standby_count: *count
+        are_standbys_held_down: {type: boolean, description: "After a correlated failure, no new standby starts"}
         missing_standby_count: {type: integer, description: Volumes that lack their reserved standby}
         spread_violation_count:
           description: Volumes that have to leave a server that they share within their spread group

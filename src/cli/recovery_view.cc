@@ -65,6 +65,9 @@ std::string format_recovery_status(const json& status) {
         std::pair("Share a server within a spread group", "spread_violation_count")}) {
     if (status.value(field, 0) != 0) rows.push_back({label, format_field(status, field)});
   }
+  if (status.value("are_standbys_held_down", false)) {
+    rows.push_back({"New standbys", "wait for the failed servers to return"});
+  }
   rows.push_back({"Time left", format_seconds_field(status, "estimated_seconds")});
   rows.push_back({"Copied so far", format_size_field(status, "copied_bytes_total")});
   const json& entries = status.at("entries");

@@ -21,6 +21,8 @@ constexpr std::uint64_t kEfficientRate = 256 * kKiB;
 constexpr std::uint64_t kNegligibleDivisor = 32;
 // A busy node reports about this often, so the rate of a shorter copy would be held unused.
 constexpr std::uint64_t kMaxCopiesPerSecond = 32;
+// A standby that seems to lack nothing still gets the chunks of its last writes again.
+constexpr std::uint64_t kMinUsefulBytes = kMiB;
 // The part of the budget, and of each node's cap, that writers leave to exposed volumes.
 constexpr double kExposedShare = 0.1;
 // The part of a link for copies that no writer waits for. Background copies get this part of that,
@@ -63,10 +65,11 @@ bool keeps_needed_copy(const Task& task, const Node& node) {
 
 }  // namespace
 
-std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Priority last_priority,
-                                            Time now) {
+std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits,
+                                            std::optional<StandbySlice> slice, Time now) {
   ++pass_number_;
   limits_ = &limits;
+  slice_ = slice.value_or(StandbySlice());
   planned_peak_rate_ = background_peak_rate_ = 0;
   minimum_copy_seconds_ =
       get_minimum_copy_seconds(queue_.get_demand().backlog_bytes, limits.zone_peak_rate);
@@ -77,10 +80,32 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, Prior
   pass_cost_ = 0;
   for (const Priority priority : {Priority::kPinned, Priority::kWriter, Priority::kExposed,
                                   Priority::kMove, Priority::kBackground}) {
-    if (priority == Priority::kBackground) foreground_cost_ = pass_cost_;
-    if (priority <= last_priority && queue_.has_ready_task(priority)) plan_class(priority, now);
+    if (priority == Priority::kBackground) {
+      foreground_cost_ = pass_cost_;
+      if (!slice) break;
+      if (slice->count > 1) add_inbound_standbys();
+    }
+    if (queue_.has_ready_task(priority)) plan_class(priority, now);
   }
   return std::exchange(plan_, {});
+}
+
+// The standbys of the other slices use the same targets. They count for at most half of a target's
+// limit, so that no slice that fills a large standby starves another's that only follow writes.
+void CopyPlanner::add_inbound_standbys() {
+  std::vector<std::uint64_t> own_rates(inbound_loads_.size());
+  for (NodeIndex source = 0; source < own_rates.size(); ++source) {
+    if (!slice_.contains(limits_->get_link(source))) continue;
+    for (const GrantLedger::Entry& entry : ledger_.get_entries(source)) {
+      if (entry.grant.is_standby()) own_rates[entry.target_link] += entry.grant.rate;
+    }
+  }
+  for (NodeIndex link = 0; link < own_rates.size(); ++link) {
+    const std::uint64_t other_rate =
+        std::min(subtract_saturating(ledger_.get_inbound_rate(link), own_rates[link]),
+                 get_spare_rate(link, {}, Priority::kBackground) / 2);
+    inbound_loads_[link].rate = std::max(inbound_loads_[link].rate, other_rate);
+  }
 }
 
 void CopyPlanner::plan_class(Priority priority, Time now) {
@@ -89,25 +114,32 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
                         ? kExposedShare
                         : 0;
   std::vector<Task*> changed_tasks;
-  const std::size_t examined_count = queue_.visit_ready_tasks(priority, [&](Task& task) {
-    if (get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate) return kStop;
-    task.visited_pass_number = pass_number_;
-    // A standby that has caught up ranks first and never finishes, so the queue's order alone would
-    // starve the class's moves.
-    const bool yields_to_moves = task.is_standby() && queue_.get_demand().background_move_count > 0;
-    move_share_ = yields_to_moves ? 1 - kUnhurriedShare : 0;
-    task.wait_reason = get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate
-                           ? WaitReason::kBudget
-                           : plan_task(task, now).value_or(WaitReason::kBudget);
-    move_share_ = 0;
-    if (is_blocking(task.wait_reason) ||
-        task.links.source.has_value() == task.assignment.has_value()) {
-      changed_tasks.push_back(&task);
-    }
-    if (task.assignment || is_blocking(task.wait_reason)) return kContinue;
-    skip_reasons_[task.route.source] = task.wait_reason;
-    return kSkipSource;
-  });
+  const auto is_in_slice = [&](NodeIndex source) {
+    return slice_.contains(limits_->get_link(source));
+  };
+  const std::size_t examined_count =
+      queue_.visit_ready_tasks(priority, is_in_slice, [&](Task& task) {
+        if (get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate) return kStop;
+        task.visited_pass_number = pass_number_;
+        // A standby that has caught up ranks first and never finishes, so the queue's order alone
+        // would starve the class's moves.
+        const bool yields_to_moves =
+            task.is_standby() && queue_.get_demand().background_move_count > 0;
+        move_share_ = yields_to_moves ? 1 - kUnhurriedShare : 0;
+        charge_factor_ = task.is_standby() && priority == Priority::kBackground ? slice_.count : 1;
+        task.wait_reason = get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate
+                               ? WaitReason::kBudget
+                               : plan_task(task, now).value_or(WaitReason::kBudget);
+        move_share_ = 0;
+        charge_factor_ = 1;
+        if (is_blocking(task.wait_reason) ||
+            task.links.source.has_value() == task.assignment.has_value()) {
+          changed_tasks.push_back(&task);
+        }
+        if (task.assignment || is_blocking(task.wait_reason)) return kContinue;
+        skip_reasons_[task.route.source] = task.wait_reason;
+        return kSkipSource;
+      });
   pass_cost_ += examined_count;
   for (Task* task : changed_tasks) {
     if (is_blocking(task->wait_reason)) {
@@ -172,10 +204,11 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
     ++outbound.copy_count;
     ++inbound.copy_count;
     // A move must also outrun the volume's writers.
-    expansions_.push_back({plan_.size(), task.priority,
-                           task.is_degraded()
-                               ? std::min(assignment.initial_bytes, kTiB) * kMaxCopiesPerSecond
-                               : limits_->zone_peak_rate});
+    expansions_.push_back(
+        {plan_.size(), task.priority,
+         task.is_degraded()
+             ? std::clamp(assignment.initial_bytes, kMinUsefulBytes, kTiB) * kMaxCopiesPerSecond
+             : limits_->zone_peak_rate});
   }
   plan_.push_back(grant);
   return std::nullopt;
@@ -194,10 +227,9 @@ void CopyPlanner::raise_grant(Grant& grant, std::uint64_t requested_rate, Priori
     load->rate += rate - grant.rate;
     if (priority <= Priority::kWriter) load->writer_rate += rate - grant.rate;
   }
-  planned_peak_rate_ += get_peak_rate(rate) - old_peak_rate;
-  if (priority == Priority::kBackground) {
-    background_peak_rate_ += get_peak_rate(rate) - old_peak_rate;
-  }
+  const std::uint64_t added_peak_rate = charge_factor_ * (get_peak_rate(rate) - old_peak_rate);
+  planned_peak_rate_ += added_peak_rate;
+  if (priority == Priority::kBackground) background_peak_rate_ += added_peak_rate;
   grant.rate = rate;
 }
 
@@ -207,7 +239,8 @@ std::uint64_t CopyPlanner::get_spare_peak_rate(Priority priority) const {
       subtract_saturating(limit - scale_rate(limit, withheld_share_), planned_peak_rate_);
   if (priority != Priority::kBackground) return spare;
   return std::min(spare, subtract_saturating(scale_rate(limit, kUnhurriedShare * (1 - move_share_)),
-                                             background_peak_rate_));
+                                             background_peak_rate_)) /
+         charge_factor_;
 }
 
 std::uint64_t CopyPlanner::get_spare_rate(NodeIndex node, const Load& load,

@@ -23,8 +23,9 @@ class CopyPlanner {
         ledger_(ledger),
         policy_(policy) {}
 
-  // Plans the classes down to `last_priority`.
-  std::vector<Grant> plan_copies(const BandwidthLimits& limits, Priority last_priority, Time now);
+  // Plans the background class only with a `slice`, and only the standbys of that.
+  std::vector<Grant> plan_copies(const BandwidthLimits& limits, std::optional<StandbySlice> slice,
+                                 Time now);
 
   // The number of tasks and nodes that the last pass examined.
   [[nodiscard]] std::size_t get_pass_cost() const { return pass_cost_; }
@@ -49,6 +50,7 @@ class CopyPlanner {
 
   Load& get_outbound_load(NodeIndex node) { return outbound_loads_[limits_->get_link(node)]; }
   Load& get_inbound_load(NodeIndex node) { return inbound_loads_[limits_->get_link(node)]; }
+  void add_inbound_standbys();
   void plan_class(Priority priority, Time now);
   // Each returns why it failed, or nothing.
   std::optional<WaitReason> plan_task(Task& task, Time now);
@@ -90,6 +92,10 @@ class CopyPlanner {
   std::size_t foreground_cost_ = 0;
   std::size_t pass_cost_ = 0;
   const BandwidthLimits* limits_ = nullptr;
+  StandbySlice slice_;
+  // What the task being planned is charged for each byte of the budget. A standby also pays for
+  // those of the other slices, so that each slice gets an equal part.
+  std::uint64_t charge_factor_ = 1;
   std::uint64_t planned_peak_rate_ = 0;
   std::uint64_t background_peak_rate_ = 0;
   // The fraction of the budget and of each cap that writers leave to exposed volumes.

@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kNodesPerClearing = 8;
 // In one run, of the volumes that need room, and of the nodes for each.
 constexpr std::size_t kMaxInspectedCount = 32;
+constexpr std::size_t kSpareNodeCount = 3;
 
 // The least copying per byte of space, and then the fewest moves.
 auto rank_by_copy_cost(const ReportedReplica* replica) {
@@ -208,23 +209,28 @@ void Evacuator::make_room(Time now) {
   }
 }
 
+void Evacuator::survey_sizes(const Node& node) {
+  // Half of the free space stays spread out, for all the other volumes of a failed server.
+  const std::uint64_t size_limit = zone_.get_free_bytes() / 2 / kSpareNodeCount;
+  std::uint64_t& size_bytes = largest_sizes_[node.index] = 0;
+  for (const ReportedReplica& replica : node.replicas) {
+    if (replica.size_bytes <= size_limit) size_bytes = std::max(size_bytes, replica.size_bytes);
+  }
+}
+
 void Evacuator::gather_spare(Time now) {
   std::map<NodeIndex, std::uint64_t> leaving_bytes;
   for (const PairId pair_id : moves_.list_moves(MoveReason::kGatherSpare)) {
     const Task& task = moves_.get_task(pair_id);
     leaving_bytes[get_first_pool_node(task.move->replaced)] += task.size_bytes;
   }
-  const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes(3, Distance::kSeparate);
-  // Half of the free space stays spread out, for all the other volumes of a failed server.
-  const std::uint64_t size_limit = zone_.get_free_bytes() / 2 / std::max(spare_nodes.size(), 1UL);
+  const std::vector<NodeIndex> spare_nodes =
+      zone_.list_spare_nodes(kSpareNodeCount, Distance::kSeparate);
   std::uint64_t size_bytes = 0;
   for (NodeIndex index = 0; index < zone_.get_nodes().size(); ++index) {
     Node& node = zone_.get_node(index);
     node.kept_free_bytes = 0;
-    if (!node.is_reporting) continue;
-    for (const ReportedReplica& replica : node.replicas) {
-      if (replica.size_bytes <= size_limit) size_bytes = std::max(size_bytes, replica.size_bytes);
-    }
+    if (node.is_reporting) size_bytes = std::max(size_bytes, largest_sizes_[index]);
   }
   if (spare_nodes.empty()) return;
   const std::size_t pool_size = zone_.list_pool_nodes(zone_.get_node(spare_nodes.front())).size();

@@ -26,8 +26,9 @@ class Evacuator {
   void free_snapshot_space(Time now);
   void make_room(Time now);
   // Keeps enough free space together on a few nodes that the largest volumes have a target before
-  // they need one. Scans every inventory.
+  // they need one. Call survey_sizes() for every node first.
   void gather_spare(Time now);
+  void survey_sizes(const Node& node);
 
  private:
   struct Clearing {
@@ -55,6 +56,8 @@ class Evacuator {
   NodeSelector& selector_;
   const Policy& policy_;
   std::map<PairId, Clearing> clearings_;
+  // By node: its largest replica for which gather_spare() may keep room.
+  absl::flat_hash_map<NodeIndex, std::uint64_t> largest_sizes_;
 };
 
 }  // namespace bulkhead::placement

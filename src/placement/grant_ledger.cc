@@ -8,9 +8,9 @@
 
 namespace bulkhead::placement {
 
-void GrantLedger::set_plan(std::vector<Grant> plan,
-                           absl::FunctionRef<bool(const Grant&)> should_pause,
-                           bool keeps_background) {
+std::size_t GrantLedger::set_plan(std::vector<Grant> plan,
+                                  absl::FunctionRef<bool(const Grant&)> should_pause,
+                                  std::optional<StandbySlice> slice) {
   ++plan_number_;
   std::erase_if(plan, [this](const Grant& planned) {
     add_accounts(std::max(planned.source, planned.target));
@@ -18,6 +18,7 @@ void GrantLedger::set_plan(std::vector<Grant> plan,
     if (entry == nullptr) return false;
     entry->plan_number = plan_number_;
     entry->grant.is_background = planned.is_background;
+    accounts_[planned.source].has_only_standbys &= planned.is_standby();
     if (entry->grant.purpose != planned.purpose) {
       entry->grant.purpose = planned.purpose;
       mark_changed(planned.source);
@@ -26,9 +27,19 @@ void GrantLedger::set_plan(std::vector<Grant> plan,
     return planned.rate == entry->grant.rate;
   });
   const auto is_kept = [&](const Entry& entry) {
-    return entry.plan_number == plan_number_ || (keeps_background && entry.grant.is_background);
+    return entry.plan_number == plan_number_ ||
+           (slice ? entry.grant.is_standby() && !slice->contains(entry.source_link)
+                  : entry.grant.is_background);
   };
+  std::size_t examined_count = 0;
   for (Account& account : accounts_) {
+    if (account.entries.empty() ||
+        (account.has_only_standbys &&
+         !(slice && slice->contains(account.entries.front().source_link))))
+      continue;
+    examined_count += account.entries.size();
+    account.has_only_standbys =
+        std::ranges::all_of(account.entries, &Grant::is_standby, &Entry::grant);
     if (std::ranges::all_of(account.entries, is_kept)) continue;
     for (Entry& entry : account.entries) {
       if (!is_kept(entry) && entry.grant.rate > 0) lower_rate(entry, 0);
@@ -41,6 +52,7 @@ void GrantLedger::set_plan(std::vector<Grant> plan,
   }
   pending_raises_ = std::move(plan);
   can_raise_ = true;
+  return examined_count;
 }
 
 void GrantLedger::lower_rate(Entry& entry, std::uint64_t rate) {
@@ -97,6 +109,7 @@ bool GrantLedger::raise_rate(const Grant& planned, const BandwidthLimits& limits
 
   if (entry == nullptr) {
     Account& account = accounts_[planned.source];
+    account.has_only_standbys &= planned.is_standby();
     entry = &*account.entries.insert(
         std::ranges::upper_bound(account.entries, planned.pair_id, {}, get_entry_pair_id),
         Entry{planned, account.issued_number + 1, plan_number_, source_link, target_link});

@@ -4,11 +4,13 @@
 
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "placement/policy.h"
 #include "placement/rates.h"
+#include "placement/standby_slice.h"
 #include "protocol/recovery.pb.h"
 
 namespace bulkhead::placement {
@@ -40,6 +42,10 @@ struct Grant {
   bool is_for_rejoin = false;
   bool is_for_snapshots = false;  // With `is_for_rejoin`: for the snapshots that it sends instead.
   bool is_background = false;
+
+  [[nodiscard]] bool is_standby() const {
+    return is_background && purpose == pb::CopyGrant::STANDBY;
+  }
 };
 
 // Enforces the budget (P4), whatever the plan says. It accounts for every rate that a node may be
@@ -59,10 +65,11 @@ class GrantLedger {
   explicit GrantLedger(std::uint64_t number_base) : number_base_(number_base) {}
 
   // Lowers the grants that exceed `plan`, which is in order of priority. One that is not in the
-  // plan is removed, unless `should_pause` keeps it with a rate of 0, or it is a background grant
-  // and `keeps_background` is set.
-  void set_plan(std::vector<Grant> plan, absl::FunctionRef<bool(const Grant&)> should_pause,
-                bool keeps_background = false);
+  // plan is removed, unless `should_pause` keeps it with a rate of 0, or the plan does not cover
+  // it: a plan covers the standbys of `slice`, and without one no background grant. Returns the
+  // number of grants that it examined.
+  std::size_t set_plan(std::vector<Grant> plan, absl::FunctionRef<bool(const Grant&)> should_pause,
+                       std::optional<StandbySlice> slice = StandbySlice());
   // Raises grants toward the plan as far as `limits` allow.
   void raise_rates(const BandwidthLimits& limits);
 
@@ -116,6 +123,7 @@ class GrantLedger {
     std::uint64_t version = 0;
     std::uint64_t version_number = 0;  // Of the first message that has `version`.
     bool is_changed = false;
+    bool has_only_standbys = true;  // Most do, and plans of other slices then pass over them.
   };
 
   void add_accounts(NodeIndex last_node);

@@ -8,6 +8,7 @@
 
 #include "common/types.h"
 #include "common/units.h"
+#include "placement/timing.h"
 #include "protocol/placement.pb.h"
 #include "protocol/recovery_reserve.h"
 
@@ -71,8 +72,9 @@ struct Policy {
   // less than this together, or one server could copy them all in this time.
   std::uint64_t standby_minimum_bytes = 384 * kMiB;
   Duration standby_minimum_copy_time = std::chrono::milliseconds(350);
-  // Of the mode `auto`, in a zone. Each is in two reports, so this bounds placement's load.
-  std::size_t standby_count_limit = 128 * 1024;
+  // After a correlated failure, how long the lost standbys wait for their servers to return.
+  Duration standby_hold_down = std::chrono::minutes(15);
+  std::size_t standbys_per_slice = kMaxItemsPerTurn;  // See StandbySlice.
 };
 
 }  // namespace bulkhead::placement

@@ -60,12 +60,11 @@ class SpacePlan {
     };
     if (std::ranges::none_of(groups_, has_gap)) return;
     const std::vector<Member> members = list_movable_members(source);
-    // A move that makes its target the fuller of the two copies more than it gains.
-    for (const bool may_reverse_gap : {false, true}) {
-      if (may_reverse_gap && source.outbound_count > 0) return;
+    for (const Choice choice : {Choice::kDelta, Choice::kFullCopy, Choice::kReversal}) {
+      if (choice == Choice::kReversal && source.outbound_count > 0) return;
       for (const auto& [node, replica] : members) {
         if (source.outbound_count >= kMovesPerSource) return;
-        if (Disk* target = find_target(source, *node, *replica, may_reverse_gap)) {
+        if (Disk* target = find_target(source, *node, *replica, choice)) {
           start_move(source, *node, *replica, *target, now);
         }
       }
@@ -75,6 +74,9 @@ class SpacePlan {
   [[nodiscard]] std::size_t get_examined_count() const { return examined_count_; }
 
  private:
+  // In order of preference. A move that makes its target the fuller of the two copies more than it
+  // gains.
+  enum class Choice : std::uint8_t { kDelta, kFullCopy, kReversal };
   using Member = std::pair<const Node*, const ReportedReplica*>;
   // The disks of one domain and capacity, the emptiest first. If a replica would overfill one of
   // them, it would overfill all later ones.
@@ -165,7 +167,8 @@ class SpacePlan {
 
   // A disk that holds a copy of the volume if one will do, or else the emptiest that will.
   Disk* find_target(const Disk& source, const Node& node, const ReportedReplica& replica,
-                    bool may_reverse_gap) {
+                    Choice choice) {
+    const bool may_reverse_gap = choice == Choice::kReversal;
     const Node& peer = zone_.get_node(replica.peer);
     const Distance distance = std::max(node.get_distance(peer), Distance::kSameDomain);
     std::optional<Affinity> affinity;
@@ -188,6 +191,7 @@ class SpacePlan {
         return disk;
       }
     }
+    if (choice == Choice::kDelta) return nullptr;
     Disk* best = nullptr;
     for (const auto& [key, group] : groups_) {
       if (distance == Distance::kSeparate && CopyHolders{&peer}.count_in_domain(key.first) > 0)

@@ -34,13 +34,18 @@ void RecoveryQueue::unlink_task(Task& task) {
   const std::optional<double> rank = std::exchange(links.rank, std::nullopt);
   if (!rank) return;
   ReadyClass& ready = ready_[task.priority];
-  if (!links.source) {
+  const auto erase_from = [&](auto& lists, const auto& key) {
+    const auto list = lists.find(key);
+    list->second.erase({*rank, task.pair_id});
+    if (list->second.empty()) lists.erase(list);
+  };
+  if (links.standby_source) {
+    erase_from(ready.standbys, std::pair(*links.standby_source, !links.source));
+  } else if (links.source) {
+    erase_from(ready.unstarted_by_source, *links.source);
+  } else {
     ready.started.erase({*rank, task.pair_id});
-    return;
   }
-  const auto list = ready.unstarted_by_source.find(*links.source);
-  list->second.erase({*rank, task.pair_id});
-  if (list->second.empty()) ready.unstarted_by_source.erase(list);
 }
 
 void RecoveryQueue::remove_task(Task& task) {
@@ -56,7 +61,12 @@ void RecoveryQueue::make_ready(Task& task, Priority priority) {
   task.links.rank = compute_rank(task);
   task.links.source = task.assignment ? std::nullopt : std::optional(task.route.source);
   ReadyClass& ready = ready_[priority];
-  TaskList& list = task.assignment ? ready.started : ready.unstarted_by_source[task.route.source];
+  const NodeIndex source = task.assignment ? task.assignment->source : task.route.source;
+  task.links.standby_source =
+      task.is_standby() && priority == Priority::kBackground ? std::optional(source) : std::nullopt;
+  TaskList& list = task.links.standby_source ? ready.standbys[{source, task.assignment.has_value()}]
+                   : task.assignment         ? ready.started
+                                             : ready.unstarted_by_source[source];
   list.emplace(std::pair(*task.links.rank, task.pair_id), &task);
   add_demand(task);
 }
@@ -87,8 +97,10 @@ void RecoveryQueue::add_demand(Task& task) {
     demand.backlog_bytes = std::min(task.get_remaining_bytes(), kGiB);
     if (task.priority == Priority::kBackground && task.assignment) demand.background_move_count = 1;
   }
+  if (task.is_standby()) demand.standby_count = 1;
   if (task.is_degraded()) {
     demand.degraded_count = 1;
+    if (task.get_writer_waiting_since()) demand.waiting_writer_count = 1;
     if (!task.assignment) demand.space_bytes = task.size_bytes;
     if (task.priority <= Priority::kWriter) demand.writer_space_bytes = demand.space_bytes;
   }
@@ -118,6 +130,7 @@ double RecoveryQueue::compute_rank(const Task& task) const {
 }
 
 std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,
+                                             absl::FunctionRef<bool(NodeIndex)> includes_standbys,
                                              absl::FunctionRef<Visit(Task&)> visit) const {
   const auto ready = ready_.find(priority);
   if (ready == ready_.end()) return 0;
@@ -133,6 +146,9 @@ std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,
   };
   add_list(ready->second.started);
   for (const auto& [source, list] : ready->second.unstarted_by_source) add_list(list);
+  for (const auto& [key, list] : ready->second.standbys) {
+    if (includes_standbys(key.first)) add_list(list);
+  }
 
   std::size_t examined_count = cursors.size();
   for (std::priority_queue heap(std::less<>(), std::move(cursors)); !heap.empty();) {
@@ -141,7 +157,7 @@ std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,
     ++examined_count;
     const Visit next = visit(*cursor.position->second);
     if (next == Visit::kStop) break;
-    const bool is_skipped = next == Visit::kSkipSource && cursor.list != &ready->second.started;
+    const bool is_skipped = next == Visit::kSkipSource && cursor.position->second->links.source;
     if (is_skipped || ++cursor.position == cursor.list->end()) continue;
     cursor.key = cursor.position->first;
     heap.push(cursor);
@@ -152,10 +168,12 @@ std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,
 std::vector<const Task*> RecoveryQueue::list_ready_tasks() const {
   std::vector<const Task*> tasks;
   for (const auto& [priority, ready] : ready_) {
-    visit_ready_tasks(priority, [&](const Task& task) {
-      tasks.push_back(&task);
-      return Visit::kContinue;
-    });
+    visit_ready_tasks(
+        priority, [](NodeIndex) { return false; },
+        [&](const Task& task) {
+          tasks.push_back(&task);
+          return Visit::kContinue;
+        });
   }
   return tasks;
 }
@@ -163,7 +181,8 @@ std::vector<const Task*> RecoveryQueue::list_ready_tasks() const {
 bool RecoveryQueue::has_ready_task(Priority priority) const {
   const auto ready = ready_.find(priority);
   return ready != ready_.end() &&
-         !(ready->second.started.empty() && ready->second.unstarted_by_source.empty());
+         !(ready->second.started.empty() && ready->second.unstarted_by_source.empty() &&
+           ready->second.standbys.empty());
 }
 
 }  // namespace bulkhead::placement

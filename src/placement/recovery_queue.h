@@ -37,8 +37,12 @@ class RecoveryQueue {
   void block_task(Task& task, Priority priority, WaitReason reason, Time until);
 
   // Visits the ready tasks of a class in order. `visit` must not add, remove or reorder tasks.
-  // Returns the number of tasks and sources that it examined.
-  std::size_t visit_ready_tasks(Priority priority, absl::FunctionRef<Visit(Task&)> visit) const;
+  // It includes only the standbys whose source `includes_standbys` accepts. Returns the number of
+  // tasks and sources that it examined.
+  std::size_t visit_ready_tasks(Priority priority,
+                                absl::FunctionRef<bool(NodeIndex)> includes_standbys,
+                                absl::FunctionRef<Visit(Task&)> visit) const;
+  // Without the standbys.
   [[nodiscard]] std::vector<const Task*> list_ready_tasks() const;
   [[nodiscard]] bool has_ready_task(Priority priority) const;
 
@@ -48,6 +52,9 @@ class RecoveryQueue {
   // Those that wait for space and have no node being cleared, the most urgent and smallest first.
   [[nodiscard]] const auto& get_tasks_without_space() const { return without_space_; }
   [[nodiscard]] std::size_t get_size() const { return tasks_.size(); }
+  [[nodiscard]] std::size_t get_size_without_standbys() const {
+    return tasks_.size() - demand_.standby_count;
+  }
   [[nodiscard]] const Demand& get_demand() const { return demand_; }
   // The number of times that a task has been ranked or blocked.
   [[nodiscard]] std::uint64_t get_update_count() const { return update_count_; }
@@ -57,6 +64,8 @@ class RecoveryQueue {
   struct ReadyClass {
     TaskList started;
     absl::btree_map<NodeIndex, TaskList> unstarted_by_source;
+    // By source, and by whether they have started.
+    absl::btree_map<std::pair<NodeIndex, bool>, TaskList> standbys;
   };
 
   void unlink_task(Task& task);

@@ -41,6 +41,7 @@ Scheduler::Scheduler(const Policy& policy, std::uint64_t seed, Time elected_at)
       policy_(is_bug_injected("naive_recovery") ? make_naive(policy) : policy),
       ledger_(std::mt19937_64(seed)() >> 1),
       selector_(zone_, policy_, seed),
+      standby_hold_down_(zone_, queue_, policy_, elected_at),
       advanced_at_(elected_at),
       last_degraded_at_(elected_at),
       next_check_at_(elected_at),
@@ -223,9 +224,9 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
   if (now >= get_next_plan_time()) tracker_.wake_tasks(now);
   if (tracker_.take_change()) mark_plan_outdated();
   if (is_plan_outdated_ && now >= next_plan_at_) {
-    plan_copies(Priority::kBackground, now);
+    plan_copies(/*includes_background=*/true, now);
   } else if (is_foreground_plan_outdated_ && now >= get_next_plan_time()) {
-    plan_copies(Priority::kMove, now);
+    plan_copies(/*includes_background=*/false, now);
   }
   ledger_.raise_rates(limits_);
 
@@ -260,14 +261,20 @@ void Scheduler::check_nodes(Time now, Duration receive_delay) {
   });
   next_check_at_ = now + std::max(kCheckInterval, get_work_interval(item_count));
   zone_.refresh_health(now, receive_delay);
+  standby_hold_down_.update(now);
   // Progress has changed the ranks, and standbys need other rates.
   if (queue_.get_size() > queue_.get_blocked_tasks().size()) mark_plan_outdated();
   ledger_.expire_grants(now);
 }
 
-void Scheduler::plan_copies(Priority last_priority, Time now) {
-  const bool is_complete = last_priority == Priority::kBackground;
-  std::vector<Grant> plan = planner_.plan_copies(limits_, last_priority, now);
+void Scheduler::plan_copies(bool includes_background, Time now) {
+  if (next_slice_.index == 0) {
+    next_slice_.count =
+        std::clamp<std::size_t>(1 + queue_.get_demand().standby_count / policy_.standbys_per_slice,
+                                1, std::max(zone_.get_server_count(), 1UL));
+  }
+  const auto slice = includes_background ? std::optional(next_slice_) : std::nullopt;
+  std::vector<Grant> plan = planner_.plan_copies(limits_, slice, now);
   for (const Grant& grant : plan) {
     // Evictions would change tasks during the pass.
     if (grant.purpose != pb::CopyGrant::STANDBY) {
@@ -283,17 +290,18 @@ void Scheduler::plan_copies(Priority last_priority, Time now) {
            (task->assignment->has_target_answered ||
             task->assignment->remaining_bytes < task->stored_bytes);
   };
-  ledger_.set_plan(std::move(plan), should_pause, /*keeps_background=*/!is_complete);
+  const std::size_t grant_count = ledger_.set_plan(std::move(plan), should_pause, slice);
   is_foreground_plan_outdated_ = false;
-  // The ledger reads every grant in any pass, which costs far less than planning it.
+  // The ledger reads the other grants of each source too, which costs far less than planning them.
   next_foreground_plan_at_ =
-      now + get_work_interval(planner_.get_foreground_cost() + queue_.get_size() / 64);
-  if (!is_complete) return;
-  is_plan_outdated_ = false;
+      now + get_work_interval(planner_.get_foreground_cost() + grant_count / 64);
+  if (!slice) return;
+  next_slice_.index = (slice->index + 1) % slice->count;
+  is_plan_outdated_ = next_slice_.index != 0;
   next_plan_at_ = now + get_work_interval(planner_.get_pass_cost());
 }
 
-// A complete pass visits every standby, so it is rare in a zone with many. Waiting writers get
+// A pass over a slice of the standbys is long, and therefore rare. Waiting writers get
 // passes in between, which leave the background grants as they are.
 Time Scheduler::get_next_plan_time() const {
   if (!queue_.has_ready_task(Priority::kWriter)) return next_plan_at_;
@@ -328,8 +336,9 @@ void Scheduler::sweep_nodes(Time now) {
   std::size_t item_count = 0;
   while (swept_count_ < zone_.get_nodes().size() && item_count < kMaxItemsPerTurn) {
     Node& node = zone_.get_node(swept_count_++);
-    item_count += 1 + node.replicas.size() + standbys_.review_node(node, now);
+    item_count += 1 + node.replicas.size() + standbys_.review_node(node, may_rebalance(now), now);
     if (node.is_reporting) item_count += evacuator_.separate_spread_groups(node, now);
+    evacuator_.survey_sizes(node);
     if (!may_rebalance(now)) continue;
     item_count += spreader_.spread_pairs(node, now);
     rebalancer_.balance_primaries(node, now);

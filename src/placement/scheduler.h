@@ -62,6 +62,7 @@ class Scheduler {
   [[nodiscard]] const CopyPlanner& get_planner() const { return planner_; }
   [[nodiscard]] const RebootPlanner& get_reboots() const { return reboots_; }
   [[nodiscard]] const VolumePlacer& get_placer() const { return placer_; }
+  [[nodiscard]] const StandbyHoldDown& get_standby_hold_down() const { return standby_hold_down_; }
   [[nodiscard]] const Settings& get_settings() const { return settings_; }
   // The degraded volumes, integrated over this leader's term.
   [[nodiscard]] double get_exposure_seconds() const { return exposure_seconds_; }
@@ -87,7 +88,7 @@ class Scheduler {
   void finish_sweep(Time now);
   [[nodiscard]] bool may_rebalance(Time now) const;
   void mark_plan_outdated() { is_plan_outdated_ = is_foreground_plan_outdated_ = true; }
-  void plan_copies(Priority last_priority, Time now);
+  void plan_copies(bool includes_background, Time now);
   [[nodiscard]] Time get_next_plan_time() const;
 
   const bool is_naive_;
@@ -100,6 +101,7 @@ class Scheduler {
   GrantEncoder grant_encoder_{zone_, ledger_};
   Outbox outbox_;
   NodeSelector selector_;
+  StandbyHoldDown standby_hold_down_;
   TaskTracker tracker_{zone_, queue_, ledger_, policy_, settings_};
   CopyPlanner planner_{zone_, queue_, tracker_, selector_, ledger_, policy_};
   RejoinPlanner rejoins_{zone_};
@@ -109,7 +111,8 @@ class Scheduler {
   DomainSpreader spreader_{zone_, queue_, moves_, selector_, policy_};
   RebootPlanner reboots_{zone_, moves_, settings_};
   Rebalancer rebalancer_{zone_, queue_, moves_, policy_};
-  StandbyPlanner standbys_{zone_, queue_, tracker_, moves_, selector_, outbox_, policy_, settings_};
+  StandbyPlanner standbys_{
+      zone_, queue_, tracker_, moves_, selector_, outbox_, standby_hold_down_, policy_, settings_};
   VolumePlacer placer_{zone_, queue_, selector_, standbys_, policy_};
 
   BandwidthLimits limits_;
@@ -134,6 +137,7 @@ class Scheduler {
   Time next_sweep_step_at_;
   Time next_sweep_at_;
   NodeIndex swept_count_ = 0;
+  StandbySlice next_slice_;
   Time next_plan_at_;
   Time next_foreground_plan_at_;
 };

@@ -13,6 +13,8 @@ namespace {
 constexpr double kUnusedSpaceShare = 0.9;
 // An existing standby yields only to one whose benefit is this many times its own.
 constexpr double kDisplacementFactor = 1.25;
+// A source replaces a standby for its domain only while fewer of its standbys are being filled.
+constexpr std::size_t kMaxFillingCount = 4;
 
 std::uint64_t get_allowance(const Node& node) {
   return scale_rate(node.space.get_standby_capacity(), kUnusedSpaceShare);
@@ -136,7 +138,7 @@ std::uint64_t StandbyPlanner::get_cost(const Option& option, const Node& target)
              : target.space.get_standby_cost(replica.size_bytes, replica.stored_bytes);
 }
 
-std::size_t StandbyPlanner::review_node(const Node& node, Time now) {
+std::size_t StandbyPlanner::review_node(const Node& node, bool may_spread, Time now) {
   examined_count_ = 0;
   std::vector<PairId> orphan_ids;
   for (auto entry = by_source_.lower_bound({node.index, PairId()});
@@ -159,23 +161,69 @@ std::size_t StandbyPlanner::review_node(const Node& node, Time now) {
     const Option option{replica, node, zone_.get_node(replica.peer),
                         compute_benefit(node, replica, now)};
     if (option.benefit > 0 && !replica.rules.has_reserved_standby()) {
-      Cost& cost = costs_by_benefit_[round_benefit(option.benefit)];
-      cost.bytes += get_cost(option, node);
-      ++cost.count;
+      costs_by_benefit_[round_benefit(option.benefit)] += get_cost(option, node);
     }
     review_option(option, now);
   }
+  if (may_spread) spread_standbys(node, now);
   return examined_count_;
+}
+
+// A pair has no current standby while its next one fills, so a source replaces few at a time.
+void StandbyPlanner::spread_standbys(const Node& node, Time now) {
+  std::size_t filling_count = 0;
+  std::vector<std::pair<Option, const Node*>> options;
+  for (const ReportedReplica& replica : node.replicas) {
+    const Task* task = replica.is_primary ? queue_.find_task(replica.pair_id) : nullptr;
+    if (task == nullptr || !task->is_standby()) continue;
+    const Node& holder = zone_.get_node(*task->move->target);
+    const Candidate* copy = holder.find_candidate(replica.pair_id);
+    if (!task->blocked_until &&
+        (copy == nullptr || copy->stored_bytes < replica.stored_bytes / 8 * 7))
+      ++filling_count;
+    const Option option{replica, node, zone_.get_node(replica.peer),
+                        compute_benefit(node, replica, now)};
+    if (option.benefit > 0 && option.count_shared_domains(holder) > 0)
+      options.emplace_back(option, &holder);
+  }
+  for (const auto& [option, holder] : options) {
+    if (filling_count >= kMaxFillingCount) return;
+    const PairId pair_id = option.replica.pair_id;
+    if (!standbys_.contains(pair_id) || moves_.find_paired_peer(node, option.replica) == nullptr)
+      continue;
+    if (const Node* target = select_spread_target(option, *holder, now)) {
+      stop_standby(pair_id, now);
+      start_standby(option, *target, now);
+      ++filling_count;
+    }
+  }
+}
+
+// It displaces no other standby, which might then return to this one's domain.
+const Node* StandbyPlanner::select_spread_target(const Option& option, const Node& holder,
+                                                 Time now) {
+  const int shared_count = option.count_shared_domains(holder);
+  if (hold_down_.is_active() ||
+      shared_count <= zone_.get_domains().count_unavoidable_sharing({&option.node, &option.peer},
+                                                                    option.replica.size_bytes)) {
+    return nullptr;
+  }
+  const auto is_better = [&](const Node* target) {
+    return target != nullptr && option.count_shared_domains(*target) < shared_count &&
+           target->is_healthy() && list_displaced(option, *target)->empty();
+  };
+  if (const Node* other = find_holder(option, now); is_better(other)) return other;
+  const Node* target = select_target(option);
+  return is_better(target) ? target : nullptr;
 }
 
 bool StandbyPlanner::finish_sweep() {
   const bool is_first = !minimum_benefit_;
   minimum_benefit_ = 0;
-  Cost total;
-  for (const auto& [benefit, cost] : costs_by_benefit_) {
-    total.bytes += cost.bytes;
-    total.count += cost.count;
-    if (total.bytes <= allowance_ && total.count <= policy_.standby_count_limit) continue;
+  std::uint64_t total_bytes = 0;
+  for (const auto& [benefit, bytes] : costs_by_benefit_) {
+    total_bytes += bytes;
+    if (total_bytes <= allowance_) continue;
     minimum_benefit_ = benefit;
     break;
   }
@@ -229,16 +277,14 @@ void StandbyPlanner::review_option(const Option& option, Time now) {
   // The holder may have an earlier leader's standby.
   const Node* target = find_holder(option, now);
   if (target == nullptr && option.benefit >= minimum_benefit_.value_or(HUGE_VAL) &&
-      (option.replica.rules.has_reserved_standby() ||
-       standbys_.size() < policy_.standby_count_limit ||
-       option.benefit > *minimum_benefit_ * kDisplacementFactor)) {
+      !hold_down_.is_active()) {
     target = select_target(option);
   }
   if (target != nullptr) start_standby(option, *target, now);
 }
 
 void StandbyPlanner::replace_standby(const Option& option, const Node& holder, Time now) {
-  const Node* target = select_target(option);
+  const Node* target = hold_down_.is_active() ? nullptr : select_target(option);
   if (target == nullptr || target == &holder) return;
   stop_standby(option.replica.pair_id, now);
   start_standby(option, *target, now);
@@ -249,7 +295,8 @@ bool StandbyPlanner::can_keep(const Option& option, const Node& target, Time now
   const bool is_available =
       target.is_reporting ? target.is_in_service() && !target.is_slow
                           : !target.is_replaced() &&
-                                is_recent(target.reported_at, policy_.correlated_hold_down, now);
+                                (hold_down_.is_active() ||
+                                 is_recent(target.reported_at, policy_.correlated_hold_down, now));
   return is_available && target.rack != option.node.rack && target.rack != option.peer.rack &&
          target.get_room_for(option.replica.pair_id) >= option.replica.size_bytes;
 }
@@ -262,15 +309,16 @@ const Node* StandbyPlanner::find_holder(const Option& option, Time now) const {
     holders.push_back(reserved->second);
   }
   const Node* best = nullptr;
-  std::uint64_t best_bytes = 0;
+  std::pair<int, std::uint64_t> best_rank;
   for (const NodeIndex index : holders) {
     const Node& holder = zone_.get_node(index);
-    const std::uint64_t bytes =
-        holder.estimate_missing_bytes(replica.pair_id, replica.stored_bytes, replica.last_sequence);
+    const std::pair rank(option.count_shared_domains(holder),
+                         holder.estimate_missing_bytes(replica.pair_id, replica.stored_bytes,
+                                                       replica.last_sequence));
     if (can_keep(option, holder, now) && list_displaced(option, holder) &&
-        (best == nullptr || bytes < best_bytes)) {
+        (best == nullptr || rank < best_rank)) {
       best = &holder;
-      best_bytes = bytes;
+      best_rank = rank;
     }
   }
   return best;

@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "placement/move_registry.h"
 #include "placement/node_selector.h"
+#include "placement/standby_hold_down.h"
 
 namespace bulkhead::placement {
 
@@ -21,14 +22,15 @@ namespace bulkhead::placement {
 class StandbyPlanner {
  public:
   StandbyPlanner(ZoneMap& zone, RecoveryQueue& queue, TaskTracker& tracker, MoveRegistry& moves,
-                 NodeSelector& selector, Outbox& outbox, const Policy& policy,
-                 const Settings& settings)
+                 NodeSelector& selector, Outbox& outbox, const StandbyHoldDown& hold_down,
+                 const Policy& policy, const Settings& settings)
       : zone_(zone),
         queue_(queue),
         tracker_(tracker),
         moves_(moves),
         selector_(selector),
         outbox_(outbox),
+        hold_down_(hold_down),
         policy_(policy),
         settings_(settings) {}
 
@@ -36,8 +38,9 @@ class StandbyPlanner {
   Result<NodeIndex> reserve_standby(PairId pair_id, std::uint64_t size_bytes, const Node& primary,
                                     const Node& mirror, const Affinity& affinity,
                                     absl::FunctionRef<bool(const Node&)> is_allowed, Time now);
-  // Reviews the pairs whose primary is on the node. Returns the number of items that it examined.
-  std::size_t review_node(const Node& node, Time now);
+  // Reviews the pairs whose primary is on the node. With `may_spread`, it also replaces standbys
+  // that share a member's domain. Returns the number of items that it examined.
+  std::size_t review_node(const Node& node, bool may_spread, Time now);
   // Starts, keeps, moves or ends the standby of the pair that `node` has a replica of.
   void review_pair(const Node& node, const ReportedReplica& replica, Time now);
   // Returns whether this was the first sweep, which has started no unreserved standby.
@@ -62,6 +65,10 @@ class StandbyPlanner {
     const Node& node;
     const Node& peer;
     double benefit = 0;  // Infinite for a reserved standby, and 0 if the pair needs none.
+
+    [[nodiscard]] int count_shared_domains(const Node& target) const {
+      return CopyHolders{&node, &peer}.count_in_domain(target.domain);
+    }
   };
 
   // The least (stored bytes, pair id) of the pairs that two servers share, to get a standby and to
@@ -70,10 +77,6 @@ class StandbyPlanner {
     using Key = std::pair<std::uint64_t, PairId>;
     Key to_start;
     Key to_keep;
-  };
-  struct Cost {
-    std::uint64_t bytes = 0;
-    std::size_t count = 0;
   };
 
   // The bytes that the node's server may have to copy for one peer without standbys.
@@ -85,13 +88,17 @@ class StandbyPlanner {
                                        Time now) const;
   [[nodiscard]] static std::uint64_t get_cost(const Option& option, const Node& target);
   void review_option(const Option& option, Time now);
-  // The node whose copy of the pair lacks the least, among those that can keep it.
+  // The node in the best domain whose copy of the pair lacks the least, among those that can keep
+  // it.
   [[nodiscard]] const Node* find_holder(const Option& option, Time now) const;
   [[nodiscard]] bool can_keep(const Option& option, const Node& target, Time now) const;
   // The less useful standbys that have to leave `target`, or nothing if that would not suffice.
   [[nodiscard]] std::optional<std::vector<PairId>> list_displaced(const Option& option,
                                                                   const Node& target) const;
   const Node* select_target(const Option& option);
+  // A target in fewer of the members' domains than `holder`, or null.
+  const Node* select_spread_target(const Option& option, const Node& holder, Time now);
+  void spread_standbys(const Node& node, Time now);
   void start_standby(const Option& option, const Node& target, Time now);
   void replace_standby(const Option& option, const Node& holder, Time now);
   void evict_surplus_standbys(PairId pair_id, const Node& target);
@@ -107,6 +114,7 @@ class StandbyPlanner {
   MoveRegistry& moves_;
   NodeSelector& selector_;
   Outbox& outbox_;
+  const StandbyHoldDown& hold_down_;
   const Policy& policy_;
   const Settings& settings_;
 
@@ -121,7 +129,7 @@ class StandbyPlanner {
 
   absl::flat_hash_set<std::uint32_t> swept_servers_;
   // Of the current sweep: what all options would cost, by their rounded benefit, and the room.
-  std::map<double, Cost, std::greater<>> costs_by_benefit_;
+  std::map<double, std::uint64_t, std::greater<>> costs_by_benefit_;
   std::uint64_t allowance_ = 0;
   std::optional<double> minimum_benefit_;
   std::size_t examined_count_ = 0;

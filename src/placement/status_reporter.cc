@@ -127,8 +127,9 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
     summarize_servers(now);
     summarize_domains();
     summarize_settings();
-    summary_expires_at_ =
-        now + get_work_interval(queue.get_size() + scheduler_.get_zone().get_nodes().size());
+    summary_expires_at_ = now + get_work_interval(queue.get_size_without_standbys() +
+                                                  queue.get_blocked_tasks().size() +
+                                                  scheduler_.get_zone().get_nodes().size());
   }
   pb::RecoveryStatus status = summary_;
   survey_.advance(now);
@@ -259,6 +260,7 @@ void StatusReporter::summarize_servers(Time now) {
     }
   }
   for (auto& [name, server] : servers) *summary_.add_servers() = std::move(server);
+  summary_.set_are_standbys_held_down(scheduler_.get_standby_hold_down().is_active());
   summary_.set_is_failure_correlated(zone.is_failure_correlated());
 }
 

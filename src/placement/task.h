@@ -117,6 +117,8 @@ struct Demand {
   std::uint64_t space_bytes = 0;
   std::uint64_t writer_space_bytes = 0;
   std::uint64_t degraded_count = 0;
+  std::uint64_t waiting_writer_count = 0;
+  std::uint64_t standby_count = 0;
   std::uint64_t background_move_count = 0;  // Those that are ready and have started.
 
   void operator+=(const Demand& other) {
@@ -124,6 +126,8 @@ struct Demand {
     space_bytes += other.space_bytes;
     writer_space_bytes += other.writer_space_bytes;
     degraded_count += other.degraded_count;
+    waiting_writer_count += other.waiting_writer_count;
+    standby_count += other.standby_count;
     background_move_count += other.background_move_count;
   }
   void operator-=(const Demand& other) {
@@ -131,6 +135,8 @@ struct Demand {
     space_bytes -= other.space_bytes;
     writer_space_bytes -= other.writer_space_bytes;
     degraded_count -= other.degraded_count;
+    waiting_writer_count -= other.waiting_writer_count;
+    standby_count -= other.standby_count;
     background_move_count -= other.background_move_count;
   }
 };
@@ -140,8 +146,9 @@ using TenantGroup = std::tuple<Priority, std::uint32_t, std::uint8_t>;
 
 // The keys under which RecoveryQueue has filed a task, which may have changed since.
 struct QueueLinks {
-  std::optional<double> rank;       // Of a ready task.
-  std::optional<NodeIndex> source;  // Of a ready task that has not started.
+  std::optional<double> rank;               // Of a ready task.
+  std::optional<NodeIndex> source;          // Of a ready task that has not started.
+  std::optional<NodeIndex> standby_source;  // Of a ready standby.
   std::optional<std::uint64_t> missing_space;
   std::optional<TenantGroup> tenant_group;
   std::uint32_t tenant_group_index = 0;

@@ -451,8 +451,9 @@ void TaskTracker::update_task(Task& task, Time now) {
 // task twice.
 void TaskTracker::defer_task(Task& task, WaitReason reason, Time now) {
   const Duration delay = task.exclusions.empty() ? kReportInterval : kCheckInterval;
-  queue_.block_task(task, task.priority, reason,
-                    now + delay + get_work_interval(2 * queue_.get_size()));
+  const std::size_t task_count =
+      task.is_standby() ? queue_.get_size() : queue_.get_size_without_standbys();
+  queue_.block_task(task, task.priority, reason, now + delay + get_work_interval(2 * task_count));
 }
 
 void TaskTracker::wake_tasks(Time now) {

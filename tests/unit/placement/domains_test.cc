@@ -26,19 +26,28 @@ class DomainsTest : public ZoneFixture {
       return !domain.empty() && domain == get_domain(volume.members[1]);
     });
   }
-  // The volumes with a complete standby outside the domains of their members.
-  [[nodiscard]] std::size_t count_spread_standbys() const {
-    std::set<PairId> ids;
+  // (volume, server), of the complete ones on servers that are up.
+  [[nodiscard]] std::set<std::pair<PairId, std::size_t>> list_current_standbys() const {
+    std::set<std::pair<PairId, std::size_t>> standbys;
     for (std::size_t server = 0; server < zone_->get_servers().size(); ++server) {
+      if (!zone_->get_servers()[server].is_up) continue;
       for (const auto& [id, copy] : zone_->get_servers()[server].candidates) {
-        if (copy.is_standby && !copy.abandoned_at && copy.missing_bytes < kMiB &&
-            get_domain(server) != get_domain(get_primary(id)) &&
-            get_domain(server) != get_domain(get_mirror(id))) {
-          ids.insert(id);
-        }
+        if (copy.is_standby && !copy.abandoned_at && copy.missing_bytes < kMiB)
+          standbys.emplace(id, server);
       }
     }
-    return ids.size();
+    return standbys;
+  }
+  [[nodiscard]] std::size_t count_current_standbys() const {
+    return list_current_standbys().size();
+  }
+  // Those outside the domains of their members.
+  [[nodiscard]] std::size_t count_spread_standbys() const {
+    return std::ranges::count_if(list_current_standbys(), [&](const auto& standby) {
+      const std::string& domain = get_domain(standby.second);
+      return domain != get_domain(get_primary(standby.first)) &&
+             domain != get_domain(get_mirror(standby.first));
+    });
   }
   [[nodiscard]] std::uint32_t count_cutovers() const {
     std::uint32_t count = 0;
@@ -161,6 +170,79 @@ TEST_F(DomainsTest, FullZoneSpreadsOnceItIsLabeledWithOneMoveForEachPair) {
   EXPECT_EQ(count_shared_pairs(), 0);
   EXPECT_EQ(get_status().shared_domain_count(), 0);
   EXPECT_EQ(count_cutovers(), shared_count);
+}
+
+TEST_F(DomainsTest, StandbysSpreadAFewAtATimeOnceTheZoneIsLabeled) {
+  options_.domain_count = 0;
+  options_.settings.standby_threshold_bytes = 1;
+  auto& zone = create_zone();
+  create_volumes(600, 256 * kMiB, 1);
+  zone.run_for(seconds(200));
+  label_racks({"room-1", "room-2", "room-3"});
+  EXPECT_GT(get_status().shared_domain_standby_count(), 200);
+  const auto is_spread = [&] {
+    EXPECT_GT(count_current_standbys(), 400);
+    return count_shared_pairs() == 0 && count_spread_standbys() == 600;
+  };
+  const double copied_bytes = get_copied_bytes();
+  for (int second = 0; second < 600 && !is_spread(); ++second) zone.run_for(seconds(1));
+  EXPECT_TRUE(is_spread());
+  EXPECT_EQ(get_status().shared_domain_standby_count(), 0);
+  EXPECT_LT(get_copied_bytes() - copied_bytes, 1.1 * 600 * 256 * kMiB);
+}
+
+class DomainLossTest : public DomainsTest {
+ protected:
+  // Returns the bytes copied until then.
+  double lose_domain() {
+    create_zone();
+    create_volumes(90, kGiB, 0.1);
+    zone_->run_for(seconds(200));
+    EXPECT_EQ(count_spread_standbys(), 90);
+    set_domain_up("domain-0", false);
+    return get_copied_bytes();
+  }
+};
+
+TEST_F(DomainLossTest, StandbysReturnWithTheirDomainByDeltas) {
+  options_.settings.is_rebalancing_enabled = false;
+  const double copied_bytes = lose_domain();
+  ASSERT_TRUE(wait_until_healthy(seconds(100)));
+  zone_->run_for(seconds(200));
+  zone_->replace_leader();
+  zone_->run_for(seconds(200));
+  set_domain_up("domain-0", true);
+  zone_->run_for(seconds(60));
+  EXPECT_EQ(count_spread_standbys(), 90);
+  EXPECT_LT(get_copied_bytes() - copied_bytes, kGiB);
+}
+
+TEST_F(DomainLossTest, StandbysAreRebuiltAfterTheHoldDown) {
+  lose_domain();
+  zone_->run_for(seconds(880));
+  EXPECT_EQ(count_current_standbys(), 0);
+  EXPECT_TRUE(get_status().are_standbys_held_down());
+  zone_->run_for(seconds(200));
+  EXPECT_EQ(count_current_standbys(), 90);
+}
+
+TEST_F(DomainLossTest, StandbysAreNotRebuiltWhileAWriterWaits) {
+  options_.policy.standby_hold_down = seconds(60);
+  lose_domain();
+  ASSERT_TRUE(wait_until_healthy(seconds(100)));
+  set_domain_up("domain-0", true);
+  zone_->run_for(seconds(60));
+  // It has no standby yet, and its copy takes minutes.
+  const PairId id = create_volumes(1, 48 * kGiB, 100);
+  options_.settings.server_cap = 0.1;
+  apply_settings();
+  set_domain_up(get_domain(get_mirror(id)), false);
+  zone_->run_for(seconds(200));
+  ASSERT_EQ(zone_->get_degraded_count(), 1);
+  EXPECT_TRUE(get_status().are_standbys_held_down());
+  ASSERT_TRUE(wait_until_healthy(seconds(600)));
+  zone_->run_for(seconds(1));
+  EXPECT_FALSE(get_status().are_standbys_held_down());
 }
 
 TEST_F(DomainsTest, ZoneWithOneDomainReportsAndMovesNothing) {

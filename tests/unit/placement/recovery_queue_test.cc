@@ -81,10 +81,12 @@ TEST_F(RecoveryQueueTest, BusySourceIsPassedOverInOneStep) {
   started.assignment = {.remaining_bytes = kTiB};
   queue_.make_ready(started, Priority::kExposed);
   std::vector<PairId> visited_ids;
-  queue_.visit_ready_tasks(Priority::kExposed, [&](const Task& task) {
-    visited_ids.push_back(task.pair_id);
-    return RecoveryQueue::Visit::kSkipSource;
-  });
+  queue_.visit_ready_tasks(
+      Priority::kExposed, [](NodeIndex) { return true; },
+      [&](const Task& task) {
+        visited_ids.push_back(task.pair_id);
+        return RecoveryQueue::Visit::kSkipSource;
+      });
   EXPECT_THAT(visited_ids, ElementsAre(1, 2, 3, 3001));
 }
 

@@ -94,14 +94,43 @@ TEST_F(StandbyPlannerTest, SmallVolumesGetStandbysOnceTheirSourceWouldTakeLongFo
   EXPECT_LE(to_seconds(zone.get_time() - failed_at), 1.5);
 }
 
-TEST_F(StandbyPlannerTest, CountLimitKeepsTheLargestVolumes) {
-  options_.policy.standby_count_limit = 4;
+TEST_F(StandbyPlannerTest, SlicesBoundEachPassAndShareHalfOfTheBudget) {
+  options_.server_count = 60;
+  options_.policy.standbys_per_slice = 100;
+  options_.settings.standby_threshold_bytes = 1;
   auto& zone = create_zone();
-  create_volumes(20, kGiB, 10);
-  const PairId large_id = create_volumes(1, 8 * kGiB, 10);
-  zone.run_for(seconds(120));
-  EXPECT_THAT(get_status().standby_count(), testing::AllOf(testing::Ge(4), testing::Le(5)));
-  EXPECT_EQ(list_holders(large_id).size(), 1);
+  create_volumes(1000, 512 * kMiB, 10);
+  std::size_t max_cost = 0;
+  const auto are_all_filled = [&] {
+    max_cost = std::max(max_cost, zone.get_scheduler().get_planner().get_pass_cost());
+    return get_copied_bytes() * FluidZone::kWireEfficiency >= 1000.0 * 512 * kMiB;
+  };
+  // Half of the budget copies them in 80 s.
+  EXPECT_TRUE(zone.run_until(are_all_filled, seconds(130)));
+  EXPECT_LT(max_cost, 200);
+  const auto budget = static_cast<double>(zone.get_scheduler().get_budget());
+  EXPECT_LE(zone.get_meter().get_peak_bytes_per_second(), budget / 2);
+  zone.run_for(seconds(30));
+  zone.set_server_up(0, false);
+  EXPECT_TRUE(wait_until_healthy(milliseconds(1100)));
+}
+
+TEST_F(StandbyPlannerTest, WritersGetTheBandwidthOfAllSlices) {
+  options_.server_count = 60;
+  options_.policy.standbys_per_slice = 20;
+  options_.settings.budget.value = 0.02;
+  auto& zone = create_zone();
+  create_volumes(200, 4 * kGiB, 100);
+  zone.run_for(seconds(20));
+  for (const std::size_t server : {0, 1}) zone.set_server_up(server, false);
+  zone.run_for(seconds(3));
+  std::uint64_t writer_rate = 0;
+  for (const FluidZone::Server& server : zone.get_servers()) {
+    for (const auto& [id, copy] : server.copies) {
+      if (copy.purpose == pb::CopyGrant::REMIRROR) writer_rate += copy.granted_rate;
+    }
+  }
+  EXPECT_GT(writer_rate, zone.get_scheduler().get_budget() * 9 / 10);
 }
 
 // A complete pass over these standbys may run only every 80 ms.
