@@ -7,6 +7,7 @@ one request that the rejoin waits for. In the test, 200 writes that need 34 s ad
 
 **Wrong guess.** The number of such blocks alone does not show it. With the writes in the order of their offsets, the same test rejoined in 40 s.
 
-**Status.** The bug is open, and no fix has been tried. The background repair could skip the blocks of uncommitted writes while the pair is apart. No data is lost, and the rejoin ends by itself.
+**Fix.** While the pair is apart and the peer answers, the background repair skips the blocks of uncommitted writes. The rejoin asks for each when it sends
+the write, and the pairing starts a new pass of repairs. Giving awaited requests priority would have helped too, but the useless ones would still have taken the rate that the writes need.
 
-**Test.** `ManyReplacedWritesTest.RejoinIsExpectedToTakeMinutesAtALowRate` is the expected failure.
+**Test.** `ManyReplacedWritesTest.RepairsThatThePeerCannotAnswerDoNotSlowTheRejoin`.

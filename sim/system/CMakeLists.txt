@@ -8,10 +8,9 @@ target_link_libraries(bulkhead-sim PRIVATE bulkhead_simulator bulkhead_bugs_enab
 
 add_test(NAME simulator_seeds COMMAND bulkhead-sim --seeds 4000 --jobs 4)
 set_tests_properties(simulator_seeds PROPERTIES LABELS simulator PROCESSORS 4)
-foreach(scale pools small_pools aged_pools)
-  add_test(NAME simulator_seeds_${scale} COMMAND bulkhead-sim --scale ${scale} --seeds 100 --jobs 2)
-  set_tests_properties(simulator_seeds_${scale} PROPERTIES LABELS simulator PROCESSORS 2)
-endforeach()
+set(bad_block_faults --faults many_bad_blocks,unacknowledged_rot,promotion,drain,old_disk,kill)
+add_test(NAME simulator_seeds_bad_blocks COMMAND bulkhead-sim ${bad_block_faults} --seeds 600 --jobs 4)
+set_tests_properties(simulator_seeds_bad_blocks PROPERTIES LABELS simulator PROCESSORS 4)
 
 # Passes if some seed makes the comma-separated `bugs` fail `check`. Further arguments go to
 # bulkhead-sim.
@@ -66,6 +65,7 @@ add_bug_test(serve_without_witness stale_read --faults unwitnessed_old_disk)
 add_bug_test(skip_checkpoint_flush unrecoverable_disk)
 add_bug_test(skip_detach_fencing fenced_io)
 add_bug_test(skip_grant_wait budget_overcommitted --faults leader_handover,drain)
+add_bug_test(skip_holder_search lost_block --faults drain --in-order)
 add_bug_test(skip_leadership_check two_primaries --faults split)
 add_bug_test(skip_lease_wait two_primaries)
 add_bug_test(skip_log_flush early_acknowledgement)

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "sim/system/durability_checker.h"
 #include "sim/system/zone.h"
 
 namespace bulkhead::sim {
@@ -32,6 +33,8 @@ class DiskDamager {
   void damage_uncommitted_blocks();
   // Of any server, and only in the blocks of volumes that no other server's share includes.
   void damage_share(ServerHost& server, double block_probability);
+  // On both members of a volume, if a third running server has the block. Returns whether one does.
+  bool damage_block_with_third_copy(DurabilityChecker& durability);
   void set_misdirecting(bool is_misdirecting);
 
  private:
@@ -48,6 +51,7 @@ class DiskDamager {
 
   void install_image(const Image& image);
   void damage_block(std::uint64_t offset);
+  static void damage_content(ServerHost& server, std::span<const std::uint8_t> content);
 
   World& world_;
   Random random_;

@@ -25,6 +25,7 @@ class FaultInjector {
   // Undoes every fault, except that the victim may stay away for good.
   void stop();
 
+  DiskDamager& get_damager() { return context_.damager; }
   ZoneOperator& get_operator() { return context_.zone_operator; }
   [[nodiscard]] std::uint64_t get_fault_count() const { return fault_count_; }
   // Whether the operator's changes of server modes have been undone too.

@@ -33,7 +33,7 @@ Value draw_choice(Random& random, std::initializer_list<Value> choices) {
 
 struct Scale {
   const char* name;
-  std::uint64_t weight;  // Low where a run is expensive. With 0, it runs only by name.
+  std::uint64_t weight;  // Low where a run is expensive.
   std::uint64_t server_capacity;
   std::uint64_t max_created_size;
   std::uint64_t max_volume_size;
@@ -54,17 +54,16 @@ constexpr std::array kScales{
     Scale{"huge", 4, 32 * kGiB, 5 * kGiB, 6 * kGiB},
     Scale{"segments", 8, 32 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 320 * kKiB},
     Scale{"full_segments", 4, 2 * kMiB, 1 * kMiB, 2560 * kKiB, 0, 512 * kKiB},
-    Scale{"pools", 0, 32 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 320 * kKiB, 2},
-    Scale{"small_pools", 0, 2 * kMiB, 1 * kMiB, 2560 * kKiB, 0, 0, 2},
-    Scale{"aged_pools", 0, 512 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 512 * kKiB, 2, true},
+    Scale{"pools", 10, 32 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 320 * kKiB, 2},
+    Scale{"small_pools", 5, 2 * kMiB, 1 * kMiB, 2560 * kKiB, 0, 0, 2},
+    Scale{"aged_pools", 1, 512 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 512 * kKiB, 2, true},
 };
 
 const Scale& draw_scale(Random& random, const SimulationOptions& options) {
   std::vector<std::uint64_t> weights;
   for (const Scale& scale : kScales) {
-    const std::uint64_t named_weight =
-        options.scale_name == scale.name ? std::max<std::uint64_t>(scale.weight, 1) : 0;
-    weights.push_back(options.scale_name.empty() ? scale.weight : named_weight);
+    const bool is_selected = options.scale_name.empty() || options.scale_name == scale.name;
+    weights.push_back(is_selected ? scale.weight : 0);
   }
   return kScales[random.draw_weighted_index(weights)];
 }
@@ -238,12 +237,10 @@ class Simulation {
       if (!wait_until_clear(audit_until_readable)) return;
     }
     verdict_.resume_checks({"long_turn"});
-    for (const auto& tenant : tenants_) {
-      if (tenant->is_drained()) tenant->get_guest().read_whole_volume();
-    }
-    wait_until_clear([this] { return find_waiting_tenant(); });
+    read_all_volumes();
     wait_until_clear([this] { return find_health_mismatch(); });
     check_discards();
+    check_third_copy();
     for (const auto& server : zone_.get_servers()) {
       if (!server->is_damaged()) durability_.audit_server(*server);
     }
@@ -276,6 +273,20 @@ class Simulation {
         !wait_until_clear([this] { return find_unconverged_state(zone_, durability_); })) {
       return;
     }
+    read_all_volumes();
+  }
+
+  // Both members lose a block that a standby or a cached copy has. Nothing guarantees such a copy
+  // while faults go on, nor to the clones that share the block.
+  void check_third_copy() {
+    if (is_over() || workload_.counters.clone_count > 0 || zone_.get_options().is_nearly_full ||
+        scale_.is_prefilled || !faults_.get_damager().damage_block_with_third_copy(durability_)) {
+      return;
+    }
+    read_all_volumes();
+  }
+
+  void read_all_volumes() {
     for (const auto& tenant : tenants_) {
       if (tenant->is_drained()) tenant->get_guest().read_whole_volume();
     }

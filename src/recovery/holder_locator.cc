@@ -1,5 +1,6 @@
 #include "recovery/holder_locator.h"
 
+#include "common/injected_bug.h"
 #include "recovery/bad_blocks.h"
 
 namespace bulkhead {
@@ -12,7 +13,7 @@ constexpr Duration kSearchLifetime = std::chrono::minutes(1);
 }  // namespace
 
 bool HolderLocator::locate_holders(PairId id) {
-  if (!handlers_.is_supported_by_zone()) return true;
+  if (!handlers_.is_supported_by_zone() || is_bug_injected("skip_holder_search")) return true;
   const Time now = runtime_.get_time();
   Search& search = searches_[id];
   if (now < search.answered_at + kListLifetime) return true;

@@ -55,13 +55,17 @@ void RepairScheduler::advance_passes() {
 
 bool RepairScheduler::advance_pass(Replica& replica, Pass& pass) {
   const PairId id = replica.get_id();
-  const bool has_holder = (replica.get_link() != nullptr && !replica.get_link()->is_failing()) ||
-                          !replica.get_former_members().empty();
+  const bool has_peer = replica.get_link() != nullptr && !replica.get_link()->is_failing();
+  const bool has_holder = has_peer || !replica.get_former_members().empty();
   const std::vector<BadBlock> blocks =
       store_.list_bad_blocks(id, {pass.next_offset, kMaxVolumeSize},
                              has_holder && !replica.is_sealed() ? kMaxBlocksPerStep : 0);
   for (const BadBlock& block : blocks) {
-    if (!repairer_.try_repair(replica, block.offset, /*is_first_attempt=*/false)) return false;
+    // The peer lacks the write, so a request would only use the rate of the rejoin that sends it.
+    const bool awaits_rejoin = has_peer && !replica.is_paired() &&
+                               replica.find_uncommitted_write({block.offset, kBlockSize}) != 0;
+    if (!awaits_rejoin && !repairer_.try_repair(replica, block.offset, /*is_first_attempt=*/false))
+      return false;
     pass.next_offset = block.offset + kBlockSize;
     last_served_id_ = id;
   }

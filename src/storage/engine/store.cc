@@ -7,6 +7,7 @@
 
 #include "common/callback_scope.h"
 #include "common/check.h"
+#include "common/injected_bug.h"
 #include "storage/engine/block_arena.h"
 #include "storage/engine/block_reader.h"
 #include "storage/engine/change_listing.h"
@@ -630,7 +631,9 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     for (const std::uint64_t offset : bad_blocks) {
       const std::uint64_t position = offset - record.range.offset;
       record.checksums.at(position / kBlockSize) =
-          decode_placeholder(data.as_string_view().substr(position, kBlockSize));
+          is_bug_injected("marker_without_checksum")
+              ? kErrorMarker
+              : decode_placeholder(data.as_string_view().substr(position, kBlockSize));
     }
 
     // This comes first because an extent belongs to the generation that allocates it.

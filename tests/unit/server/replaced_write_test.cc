@@ -1,6 +1,5 @@
 // A rejoin that sends the peer's own content in the place of a bad block of an uncommitted write.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/server/scripted_zone.h"
@@ -61,8 +60,7 @@ TEST_F(ReplacedWriteTest, HasOneContentAfterAnUnnoticedRollback) {
   EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
 }
 
-// A known issue. The repairs that the peer cannot answer yet use the rejoin's rate.
-TEST(ManyReplacedWritesTest, RejoinIsExpectedToTakeMinutesAtALowRate) {
+TEST(ManyReplacedWritesTest, RepairsThatThePeerCannotAnswerDoNotSlowTheRejoin) {
   constexpr std::uint64_t kWriteCount = 200;
   ScriptedZone zone;
   for (ScriptedZone::Server& server : zone.servers)
@@ -85,9 +83,7 @@ TEST(ManyReplacedWritesTest, RejoinIsExpectedToTakeMinutesAtALowRate) {
   ASSERT_EQ(zone.find_replica(0)->get_bad_block_count(), kWriteCount);
   const auto is_paired = [&] { return zone.find_replica(0)->is_paired(); };
   // The writes and their substitutes need 34 s at this rate.
-  const bool is_paired_in_time = zone.world.run_until(is_paired, 120s);
-  ASSERT_TRUE(zone.world.run_until(is_paired, 3600s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_paired_in_time), "is_paired_in_time");
+  EXPECT_TRUE(zone.world.run_until(is_paired, 120s));
 }
 
 }  // namespace

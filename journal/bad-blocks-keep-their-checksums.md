@@ -1,0 +1,50 @@
+# A bad block keeps its checksum, and any image may supply it
+
+**Problem.** Reads failed although a running server had the block. With `--faults many_bad_blocks,promotion,drain,kill,power_loss`, 19 of the 4,000 seeds from 1799557000 failed at 0.4.0,
+but only as a stuck tenant or as leaked space, so nobody had traced them. A dump of every replica's content showed the causes, and testers found two more on real processes:
+
+- An error marker took the place of the block's checksum. After a promotion or a second loss, versions could no longer match it with an intact copy.
+- A repair searched only some images: the head of a former member, the copies that were set aside, and the snapshot of the last revert.
+- A lost unacknowledged write hid the acknowledged content, because only its own checksum was searched for.
+- Nobody asked a standby or a cached copy.
+- One damaged checksum page made 4 MiB of blocks bad and anonymous.
+
+## Where the checksum lives
+
+| Option | Result |
+|---|---|
+| In the mark | Only heads have marks, a snapshot's bad blocks do not. A mark is 32 bytes for a whole chunk, and 64 checksums would make it nine times as large |
+| A second checksum array in rows and records | Changes the table, the log, the overlay and three messages, and each path that copies blocks must remember it |
+| In the block's own bytes. Chosen | A marker is stored as data: the lost checksum, and a placeholder that fails it and encodes it. A read returns the placeholder |
+
+Copies, catch-ups, snapshot fetches and folds already carry a bad block's bytes, so none of them changed. A server of 0.4.0 ignores those bytes, so no feature level is needed.
+A marker now takes 4 KiB in the log and in its extent, which the row had reserved anyway. Tenant data that looks like a placeholder is harmless, since it is stored with its own checksum.
+
+One marker must have no checksum: the one that a rejoin leaves on its sender. The peer may end with either the write or its substitute, so taking one of them from a local
+snapshot could make the members differ. The first idea, to give that marker the peer's checksum, had this flaw. The checksum travels only in the catch-up's payload, and the sender learns it again from the peer's answer.
+
+## Which checksums are searched
+
+A holder whose block would be the right one by its sequence numbers, but is bad too, answers with that block's checksum. The repair treats content with this checksum exactly as it would have
+treated the holder's block, and asks everybody again. This one rule covers the unacknowledged write, a marker from 0.4.0 beside a peer that still has the checksum, and a lost checksum page.
+An inherited mark is given up only after all holders have answered, because only such a mark permits the acknowledged content in place of the lost write.
+
+## Finding standbys and cached copies
+
+| Option | Result |
+|---|---|
+| The source remembers its standby | Forgotten at a restart, unknown to the mirror, and no help for cached copies |
+| Ask placement | It knows standbys, but not every image, and may be down for long |
+| Holders announce themselves regularly | Needs links between all servers, for an event that almost never happens |
+| The controller asks all nodes. Chosen | No stored state. One survey a second serves up to 256 pairs |
+
+A read of a block that is really lost now fails about a second later, and waits while the zone has no controller.
+
+## Checksum pages
+
+Each page had two slots and used one. It is now copied to the other slot after the checkpoint, as table pages are. That broke four server tests, for a reason outside the store:
+their helper hung a disk and killed the server, and the simulated disk kept the write in flight or not by a random draw, which the extra write had shifted.
+
+## Results
+
+The same 4,000 seeds had no lost block after the changes to markers and to the search. Two still failed, with a volume that stayed unpaired. Without the search for holders, the 16th seed of `--faults drain --in-order` loses a block.
