@@ -36,8 +36,8 @@ void EtcdRestorer::take_backup() {
 bool EtcdRestorer::restore_backup() { return backup_ && replace_etcd(*backup_); }
 
 bool EtcdRestorer::erase_etcd() {
-  return replace_etcd({.operations = {{kFormatKey, format_feature_level(FeatureLevel::kLevel1)},
-                                      {kRebuildKey, ""}}});
+  return replace_etcd(
+      {.operations = {{kFormatKey, format_feature_level(kOldestFeatureLevel)}, {kRebuildKey, ""}}});
 }
 
 bool EtcdRestorer::replace_etcd(const Backup& backup) {

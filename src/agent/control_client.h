@@ -38,7 +38,7 @@ class AgentClient {
   // `attachment_json` is the API's attach reply. Idempotent.
   Result<ExportedVolume> add_attachment(std::string attachment_json);
   // Waits a few seconds for the writes in progress, and changes nothing. Fails with
-  // FAILED_PRECONDITION while the volume has a client, and with UNIMPLEMENTED on an agent of 0.2.0.
+  // FAILED_PRECONDITION while the volume has a client.
   Status settle_attachment(const ExportedVolume& volume);
   // Makes the agent fetch the attachment's present state from the zone.
   Status refresh_attachment(const ExportedVolume& volume);

@@ -225,7 +225,7 @@ JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) 
     const pb::Attachment::Peer& peer = volume.config().attachment().peer();
     attachment["host"] = peer.host();
     attachment["agent_id"] = peer.agent_id();
-    attachment["format_version"] = kExtendedAttachmentVersion;  // An agent of 0.2.0 refuses it.
+    attachment["format_version"] = kExtendedAttachmentVersion;
   }
   return attachment;
 }

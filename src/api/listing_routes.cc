@@ -30,22 +30,6 @@ Result<Cursor> decode_cursor(const std::string& page_token) {
   return Cursor{fields[0], fields[1]};
 }
 
-// For the page of a controller of feature level 1, which has no segments.
-bool matches_filter(const pb::Volume& volume, const pb::VolumeFilter& filter) {
-  const pb::VolumeConfig& config = volume.config();
-  const auto matches_text = [](const std::string& expected, const std::string& text) {
-    return expected.empty() || expected == text;
-  };
-  const std::string names = volume.name() + "\n" + config.tenant() + "\n" + volume.attached_host();
-  return matches_text(filter.tenant(), config.tenant()) &&
-         matches_text(filter.host(), volume.attached_host()) &&
-         (matches_text(filter.server_name(), config.primary().server_name()) ||
-          matches_text(filter.server_name(), config.mirror().server_name())) &&
-         (!filter.is_unhealthy() || volume.health() != pb::Volume::HEALTHY) &&
-         absl::AsciiStrToLower(names).find(absl::AsciiStrToLower(filter.search())) !=
-             std::string::npos;
-}
-
 // Collects one page.
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
@@ -74,7 +58,6 @@ class Listing : public std::enable_shared_from_this<Listing> {
   void handle_reply(const Result<pb::ControllerReply>& reply) {
     if (reply.ok()) {
       for (const pb::Volume& volume : reply->page().volumes()) {
-        if (!reply->page().is_filtered() && !matches_filter(volume, filter_)) continue;
         volumes_.push_back(render_volume(cursor_->zone, volume));
       }
       if (reply->page().is_incomplete()) unreachable_zones_.push_back(cursor_->zone);

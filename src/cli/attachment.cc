@@ -78,7 +78,7 @@ Result<json> detach_from_this_host(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(exported, find_export(*agent, volume));
   // The servers settle any write that remains.
   if (const Status status = exported ? agent->settle_attachment(*exported) : Status();
-      !status.ok() && !absl::IsUnimplemented(status)) {
+      !status.ok()) {
     return add_remedy(
         Result<json>(status), StatusCode::kFailedPrecondition,
         "Stop the guest or disconnect the client first. With --force, its requests fail.");

@@ -135,7 +135,7 @@ CommandList list_disk_commands() {
       {"disk relabel",
        "Restore a lost label, and keep the disk's data",
        "disk relabel --config /etc/bulkhead/server/config.toml",
-       {config, disk, {"--force", kFlag, "", "Although the label names another zone or region"}},
+       {config, disk, {"--force", kFlag, "", "Although the disk names another zone, or none"}},
        run_disk_relabel},
       {"disk erase",
        "Destroy all data on a disk that holds no replica",

@@ -8,6 +8,7 @@
 #include "etcd_admin/backup.h"
 #include "etcd_admin/maintenance.h"
 #include "etcd_admin/member_replacement.h"
+#include "etcd_admin/migration.h"
 
 namespace bulkhead {
 namespace {
@@ -137,6 +138,31 @@ Status restore_etcd(const Arguments& arguments) {
       "changes from the servers. Once all servers are up, run `bulkhead rebuild accept`.");
 }
 
+Status migrate_etcd(const Arguments& arguments) {
+  BULKHEAD_ASSIGN_OR_RETURN(access, read_etcd_access(arguments));
+  BULKHEAD_ASSIGN_OR_RETURN(identity, load_zone_identity(access.files));
+  BULKHEAD_ASSIGN_OR_RETURN(etcd, BlockingEtcd::open(access.endpoints, access.files));
+  BULKHEAD_ASSIGN_OR_RETURN(levels, migrate_zone(etcd, identity));
+  if (!levels) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the etcd of zone {} has no records\nIf they are lost, run `bulkhead etcd "
+                      "restore`, which migrates too.",
+                      etcd.get_zone());
+  }
+  const auto old_number = to_number(levels->old_level), new_number = to_number(levels->new_level);
+  return print_result(
+      arguments,
+      {{"zone", etcd.get_zone()},
+       {"previous_feature_level", old_number},
+       {"feature_level", new_number}},
+      old_number == new_number
+          ? fmt::format("Zone {} has feature level {}, and needs no migration.\n", etcd.get_zone(),
+                        new_number)
+          : fmt::format("Raised zone {} from feature level {} to {}. Start its daemons and the "
+                        "agents.\n",
+                        etcd.get_zone(), old_number, new_number));
+}
+
 Status replace_member(const Arguments& arguments) {
   Duration timeout = std::chrono::minutes(10);
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--timeout", parse_duration, timeout));
@@ -191,6 +217,11 @@ CommandList list_etcd_commands() {
         {"--without-backup", kFlag, "", "Rebuild all records from the servers"},
         config},
        restore_etcd},
+      {"etcd migrate",
+       "Prepare a stopped zone of 0.2.0 or 0.3.0 for this release",
+       "etcd migrate",
+       {config},
+       migrate_etcd},
       {"etcd replace-member",
        "Rejoin a member whose disk is empty or old, or replace a lost host",
        "etcd replace-member --endpoint 198.51.100.2:7379",

@@ -52,9 +52,7 @@ std::string describe_queue(const CliSession& session) {
 }
 
 std::uint64_t get_up_shard_count(const nlohmann::json& server) {
-  // An older API does not report the count.
-  return server.at("is_up") ? server.at("shard_count").get<std::uint64_t>()
-                            : server.value("up_shard_count", std::uint64_t{0});
+  return server.at(server.at("is_up") ? "shard_count" : "up_shard_count").get<std::uint64_t>();
 }
 
 }  // namespace bulkhead

@@ -12,9 +12,8 @@ namespace {
 using nlohmann::json;
 using enum Parameter::Kind;
 
-// An older API reports neither field, and a server of feature level 1 no version.
+// The record of a server that last ran 0.2.0 has no version.
 std::string format_server_version(const json& server) {
-  if (!server.contains("feature_level")) return "";
   const std::string version = format_field(server, "version");
   return fmt::format("{} (level {})", version.empty() ? "unknown" : version,
                      format_field(server, "feature_level"));

@@ -59,9 +59,7 @@ std::string format_bad_blocks(const json& volume) {
 
 bool is_segmented(const json& volume) { return volume.value("segment_size_bytes", json(0)) != 0; }
 
-// An API of an earlier release lists no segments.
 std::span<const json> list_pairs(const json& volume) {
-  if (!volume.contains("segments")) return {&volume, 1};
   return volume.at("segments").get_ref<const json::array_t&>();
 }
 

@@ -310,11 +310,11 @@ bool VolumeSession::may_repeat_writes() const {
          config.attachment().agent_id().empty();
 }
 
-// Call before a session opens. The primary may have taken this client for an idle one of release
-// 0.2.0, and let the migration's peer read. Without a writer number, none of the writes has
+// Call before a session opens. A primary of 0.4.0 lets a migration's peer read while a
+// holder without an agent_id has no session. Without a writer number, none of the writes has
 // applied.
 void VolumeSession::withdraw_unannounced_writes(const pb::VolumeConfig& config) {
-  if (writer_number_ != 0 || !queue_.has_write() || !may_have_legacy_holder(config) ||
+  if (writer_number_ != 0 || !queue_.has_write() || !has_unidentified_holder(config) ||
       config.attachment().is_read_only()) {
     return;
   }
@@ -541,7 +541,6 @@ pb::LocateVolume::WaitCause VolumeSession::find_wait_cause() const {
     return is_migration_peer() ? pb::LocateVolume::PEER_READ : pb::LocateVolume::UNKNOWN;
   if (!can_write()) return pb::LocateVolume::UNKNOWN;
   if (!is_claimed()) return pb::LocateVolume::SEGMENT_CLAIM;
-  // A server of format 2 offers no numbers.
   return writer_number_ == 0 && count_answered_writes() == 0 ? pb::LocateVolume::WRITER_NUMBER
                                                              : pb::LocateVolume::UNKNOWN;
 }

@@ -30,14 +30,6 @@ Duration get_wait_timeout(const AdminCall& call) {
   return from_seconds(std::max(0.0, to_seconds(call.get_remaining_time()) * kRemainingTimeShare));
 }
 
-Status require_second_feature_level(const ZoneState& zone) {
-  if (zone.feature_level >= FeatureLevel::kLevel2) return {};
-  // A rebuild learns the level from the servers.
-  if (zone.may_lack_volumes()) return make_unconfirmed_error(zone);
-  return absl::FailedPreconditionError(
-      "the request needs feature level 2: finish the zone's upgrade");
-}
-
 // Names the change, which succeeds only once it would outlive a loss of etcd. Null for the requests
 // that wait for a fence, which completes no earlier than that.
 const char* get_durable_action(const Request& request) {
@@ -84,10 +76,7 @@ void AdminService::handle_call(const AdminCallPointer& call) {
     case Request::kDeleteVolume:
     case Request::kUndeleteVolume:
     case Request::kPromoteCopy:
-      return change_volume(call);
     case Request::kChangeSnapshot:
-      if (Status status = require_second_feature_level(zone_); !status.ok())
-        return call->send_reply(status);
       return change_volume(call);
     case Request::kListSnapshots:
       return reply_with_snapshots(call);
@@ -153,10 +142,6 @@ void AdminService::create_volume(const AdminCallPointer& call) {
   const Request& request = call->get_request();
   Result<pb::VolumeRecord> record = plan_create(request, zone_.default_layout);
   if (!record.ok()) return call->send_reply(record.status());
-  if (record->has_layout() || record->has_placement_rules() || record->has_attributes()) {
-    if (Status status = require_second_feature_level(zone_); !status.ok())
-      return call->send_reply(status);
-  }
 
   const VolumeName name{record->tenant(), record->name()};
   if (const auto pending = claimed_names_.find(name); pending != claimed_names_.end()) {
@@ -218,8 +203,7 @@ void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRe
       return finish_create(*call, reservation);
     }
     const VolumeId id(record.volume_id());
-    write_limiter_.charge_request(call->get_request(), record, zone_.feature_level,
-                                  runtime_.get_time());
+    write_limiter_.charge_request(call->get_request(), record, runtime_.get_time());
     commit_volume(
         std::move(record), Priority::kBulk,
         [this, call, id, reservation, release_space = *std::move(release_space)]() mutable {
@@ -311,10 +295,6 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
     return segments_.run_when_propagated(id, [this, call] { change_volume(call); });
   }
 
-  if (request.attach_volume().is_migration()) {
-    if (Status status = require_second_feature_level(zone_); !status.ok())
-      return call->send_reply(status);
-  }
   auto planned = plan_change(
       current, request,
       request.has_attach_volume() || request.has_change_snapshot() ? draw_secret() : "");
@@ -334,12 +314,8 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
       return reply_after_confirmation(call, status);
     }
   }
-  if (is_restorable_deletion(request) && zone_.feature_level >= FeatureLevel::kLevel2) {
+  if (request.delete_volume().is_restorable()) {
     soften_deletion(current, purger_.get_deletion_time(), **planned);
-  }
-  if (Status status = require_second_feature_level(zone_);
-      !status.ok() && (*planned)->has_attributes()) {
-    return call->send_reply(status);
   }
   std::optional<VolumeName> new_name;
   if (request.has_undelete_volume() || (*planned)->name() != current.name()) {
@@ -404,7 +380,7 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
   Result<Callback> release_space = space_.apply_plan(plan, **planned);
   if (!release_space.ok()) return refuse_growth(call, release_space.status());
   add_reservation(current.tenant(), growth);
-  write_limiter_.charge_request(request, **planned, zone_.feature_level, runtime_.get_time());
+  write_limiter_.charge_request(request, **planned, runtime_.get_time());
   if (new_name) claimed_names_.try_emplace(*new_name);
   commit_volume(
       **std::move(planned), Priority::kRequest,
@@ -443,7 +419,7 @@ void AdminService::refuse_growth(const AdminCallPointer& call, const Status& err
   auto planned = plan_change(**current, make_limits_request(request), "");
   if (!planned.ok()) return reply_after_confirmation(call, planned.status());
   if (!planned->has_value()) return reply_after_confirmation(call, error);
-  write_limiter_.charge_request(request, **planned, zone_.feature_level, runtime_.get_time());
+  write_limiter_.charge_request(request, **planned, runtime_.get_time());
   commit_volume(**std::move(planned), Priority::kRequest,
                 [call, error] { call->send_reply(error); });
 }
@@ -492,10 +468,8 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
   } else if (request.change_snapshot().action() == pb::ChangeSnapshot::DELETE) {
     // Until a segment's members have heard of a deletion, they serve the snapshot.
     configs_.fence_segments(id, [this, call, id] {
-      wait_until_stored(call, id, "deletion of a snapshot", [this, call, id] {
-        const Status status = check_summary_is_stored(zone_, id);
-        status.ok() ? reply_with_snapshots(call) : call->send_reply(status);
-      });
+      wait_until_stored(call, id, "deletion of a snapshot",
+                        [this, call] { reply_with_snapshots(call); });
     });
   } else if (request.has_change_snapshot()) {
     if (has_committed) snapshots_.permit_refusal(request, id);
@@ -622,7 +596,7 @@ void AdminService::raise_attachment_number(const AdminCallPointer& call, VolumeI
   }
   pb::VolumeRecord record = *current;
   skip_lost_handover(record);
-  write_limiter_.charge_owner(record, zone_.feature_level, runtime_.get_time());
+  write_limiter_.charge_owner(record, runtime_.get_time());
   commit_volume(std::move(record), Priority::kRequest, [this, call] { locate_volume(call); });
 }
 
@@ -658,7 +632,7 @@ void AdminService::grant_write_access(const AdminCallPointer& call,
     record.set_change_count(current.change_count() + 1);
     swap_migration_roles(record);
     // It is never refused: a guest waits for it, and the next one needs a call that can be.
-    write_limiter_.charge_owner(record, zone_.feature_level, runtime_.get_time());
+    write_limiter_.charge_owner(record, runtime_.get_time());
     return commit_volume(std::move(record), Priority::kRequest, locate_again);
   }
   if (has_pending_operation(zone_.volumes, current, pb::VolumeOperation::kFence)) {
@@ -771,7 +745,6 @@ void AdminService::remove_server(const AdminCallPointer& call, bool is_known_to_
 void AdminService::set_default_layout(const AdminCallPointer& call) {
   const pb::DefaultLayout& layout = call->get_request().set_default_layout();
   Status status = check_default_layout(layout);
-  status.Update(require_second_feature_level(zone_));
   if (status.ok() && std::exchange(is_storing_default_layout_, true)) {
     status = absl::UnavailableError("another change of the default layout is under way: retry");
   }

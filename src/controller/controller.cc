@@ -14,10 +14,7 @@ Controller::Controller(Runtime& runtime, Network& network, Etcd& etcd, Controlle
                      .on_call = std::bind_front(&Controller::handle_call, this)}),
       node_listener_(runtime, [this](NodeId id, bool is_in_session) {
         election_->record_node_contact(id);
-        // A server of an earlier level would not show a placement service that it is reachable
-        // again.
-        if (is_in_session && feature_level_ >= FeatureLevel::kLevel3)
-          fallback_issuer_->record_node_contact(id);
+        if (is_in_session) fallback_issuer_->record_node_contact(id);
       }) {}
 
 Status Controller::start() {
@@ -29,22 +26,20 @@ Status Controller::start() {
       runtime_, etcd_, kControllerElectionPrefix, options_.name,
       LeaderElection::Handlers{.on_elected = [this] { start_term(); },
                                .on_deposed = [this] { end_term(); },
-                               .network = &network_});
-  feature_level_monitor_.emplace(runtime_, etcd_, kControllerSupportPrefix + options_.name,
-                                 [this](FeatureLevel level) {
-                                   feature_level_ = level;
-                                   election_->set_feature_level(level);
-                                 });
+                               .network = &network_,
+                               .awaits_feature_level = true});
+  feature_level_monitor_.emplace(
+      runtime_, etcd_, kControllerSupportPrefix + options_.name,
+      [this](FeatureLevel level) { election_->set_feature_level(level); });
   start_fallback_issuer();
   return {};
 }
 
 void Controller::start_fallback_issuer() {
-  // A placement service of level 1 would leave the controller in its place for ever.
   fallback_issuer_.emplace(
       runtime_, network_, etcd_, options_.name,
       FallbackIssuer::Handlers{
-          .may_lead = [this] { return is_serving() && feature_level_ >= FeatureLevel::kLevel2; },
+          .may_lead = [this] { return is_serving(); },
           .list_node_ids = std::bind_front(&NodeListener::list_node_ids, &node_listener_),
           .send_message = std::bind_front(&NodeListener::send_placement_message, &node_listener_)});
   node_listener_.set_tunnel_handlers(
@@ -72,6 +67,11 @@ void Controller::accept(std::unique_ptr<Connection> connection) {
 
 // While etcd is full there may be no leader, so a standby names the cause too.
 void Controller::handle_call(const AdminCallPointer& call) {
+  // Only an API of 0.2.0 sends such a quota. Its deletions would be taken for purges.
+  if (call->get_request().has_quota() && !call->get_request().quota().has_limit_ceilings()) {
+    return call->send_reply(make_error(StatusCode::kFailedPrecondition,
+                                       "this API instance is refused: {}", kUpgradeAdvice));
+  }
   const bool is_locate = call->get_request().has_locate_volume();
   if (is_serving() && (is_locate || !election_->is_etcd_full())) return term_->handle_call(call);
   // An attached client must keep trying.

@@ -62,7 +62,6 @@ class Controller {
   NodeListener node_listener_;
   std::unique_ptr<LeaderElection> election_;
   std::optional<FeatureLevelMonitor> feature_level_monitor_;
-  FeatureLevel feature_level_ = FeatureLevel::kLevel1;
   std::optional<FallbackIssuer> fallback_issuer_;
   // A standby has a follower, and a leader a term.
   std::unique_ptr<VolumeFollower> follower_;

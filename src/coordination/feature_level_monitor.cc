@@ -20,6 +20,17 @@ std::optional<FeatureLevel> parse_feature_level(std::string_view text) {
   return to_feature_level(number);
 }
 
+Status check_zone_level(FeatureLevel level) {
+  if (level < kOldestFeatureLevel) {
+    return make_error(StatusCode::kFailedPrecondition, "the zone has feature level {}: {}",
+                      to_number(level), kUpgradeAdvice);
+  }
+  if (level <= kNewestFeatureLevel) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the zone has feature level {} and this program supports level {}: upgrade it",
+                    to_number(level), to_number(kNewestFeatureLevel));
+}
+
 FeatureLevelMonitor::FeatureLevelMonitor(Runtime& runtime, Etcd& etcd, std::string support_key,
                                          absl::AnyInvocable<void(FeatureLevel)> on_level)
     : etcd_(etcd),
@@ -33,17 +44,18 @@ void FeatureLevelMonitor::poll_level() {
   etcd_.read_range({.start_key = kFormatKey}, kMonitorTimeout,
                    scope_.wrap([this](const Result<Etcd::RangeReply>& reply) {
                      timer_.start(kPollInterval, [this] { poll_level(); });
-                     if (!reply.ok() || reply->entries.empty()) return;
-                     if (const auto level = parse_feature_level(reply->entries[0].value)) {
-                       handle_level(*level);
-                     }
+                     if (!reply.ok()) return;
+                     const std::optional<FeatureLevel> level =
+                         reply->entries.empty() ? std::nullopt
+                                                : parse_feature_level(reply->entries[0].value);
+                     level ? handle_level(*level) : on_level_(kOldestFeatureLevel);
                    }));
 }
 
 void FeatureLevelMonitor::handle_level(FeatureLevel level) {
-  if (std::exchange(level_, level) != level && level > kNewestFeatureLevel) {
-    spdlog::error("the zone has feature level {} and this program supports level {}: upgrade it",
-                  to_number(level), to_number(kNewestFeatureLevel));
+  if (const Status status = check_zone_level(level);
+      std::exchange(level_, level) != level && !status.ok()) {
+    spdlog::error("{}", get_message(status));
   }
   if (level < kNewestFeatureLevel) {
     etcd_.commit({.operations = {{support_key_, format_feature_level(kNewestFeatureLevel)}}},

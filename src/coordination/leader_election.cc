@@ -158,6 +158,10 @@ void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
   schedule_poll();
 }
 
+bool LeaderElection::supports_zone_level() const {
+  return feature_level_ ? check_zone_level(*feature_level_).ok() : !handlers_.awaits_feature_level;
+}
+
 bool LeaderElection::should_campaign(const Etcd::Entry& leader, Duration extension,
                                      std::size_t leader_count) {
   const bool is_stand_in_leading = leader.value.starts_with(kStandInPrefix);
@@ -171,7 +175,7 @@ bool LeaderElection::should_campaign(const Etcd::Entry& leader, Duration extensi
        (leader_count == 0 || contacts_.count_nodes(polled_at_, kMinSearchDuration) > 0)) ||
       unchanged_duration_ >= kTakeoverDelay + extension ||
       get_supported_level(leader.value) < feature_level_;
-  return is_vacant && feature_level_ <= kNewestFeatureLevel;
+  return is_vacant && supports_zone_level();
 }
 
 // The nodes that the old leader keeps are then the minority, so the leadership does not return. In
@@ -182,7 +186,7 @@ bool LeaderElection::is_leader_unreachable(const Etcd::Entry& leader,
   // A stand-in does less than the leader, and keeps its contacts under a load that costs the leader
   // most of them.
   if (!leader_count || searching_count <= std::size_t{2} * *leader_count ||
-      (handlers_.may_stand_in && *leader_count > 0) || feature_level_ > kNewestFeatureLevel) {
+      (handlers_.may_stand_in && *leader_count > 0) || !supports_zone_level()) {
     unreachable_since_.reset();
     return false;
   }

@@ -41,6 +41,7 @@ class LeaderElection {
     absl::AnyInvocable<bool()> may_stand_in;
     // The network on which the nodes' messages may have a backlog. May be null.
     const Network* network = nullptr;
+    bool awaits_feature_level = false;  // It does not campaign before set_feature_level().
   };
   using Confirmation = absl::AnyInvocable<void(bool is_confirmed)>;
 
@@ -81,6 +82,7 @@ class LeaderElection {
  private:
   void poll_leader();
   void handle_poll(const Etcd::RangeReply& reply);
+  [[nodiscard]] bool supports_zone_level() const;
   [[nodiscard]] bool should_campaign(const Etcd::Entry& leader, Duration extension,
                                      std::size_t leader_count);
   [[nodiscard]] bool is_leader_unreachable(const Etcd::Entry& leader,
@@ -107,7 +109,7 @@ class LeaderElection {
   const std::string extension_key_;
   const std::string name_;
   Handlers handlers_;
-  FeatureLevel feature_level_ = FeatureLevel::kLevel1;
+  std::optional<FeatureLevel> feature_level_;
 
   // Names the current or next term of this process. Never reused, even after an etcd restore.
   std::string term_id_;

@@ -5,6 +5,7 @@ namespace bulkhead {
 
 inline constexpr char kNodePrefix[] = "nodes/";           // Written by the controller.
 inline constexpr char kPlacementPrefix[] = "placement/";  // Written by placement.
+inline constexpr char kPlacementRecordKey[] = "placement/state";
 inline constexpr char kPlacementElectionPrefix[] = "election/placement/";
 // The zone's feature level, in decimal. Written by the controller.
 inline constexpr char kFormatKey[] = "controller/format";

@@ -206,11 +206,15 @@ Status provide_blank_disks(const Supervisor& supervisor, const ProcessSpec& serv
   return status;
 }
 
-Status launch_processes(const Supervisor& supervisor, const ProcessList& processes) {
+enum class Migration { kSkip, kRun };
+
+Status launch_processes(const Supervisor& supervisor, const ProcessList& processes,
+                        Migration migration = Migration::kSkip) {
   BULKHEAD_RETURN_IF_ERROR(visit_in_parallel(
       select_roles(processes, {Role::kServer}), kFormatThreadCount,
       [&](const ProcessSpec* server) { return provide_blank_disks(supervisor, *server); }));
   BULKHEAD_RETURN_IF_ERROR(launch_etcd_members(supervisor, select_roles(processes, {Role::kEtcd})));
+  if (migration == Migration::kRun) BULKHEAD_RETURN_IF_ERROR(migrate_zones(supervisor));
   for (const ProcessSpec* process : processes) {
     if (process->role != Role::kEtcd) BULKHEAD_RETURN_IF_ERROR(supervisor.launch_process(*process));
   }
@@ -241,7 +245,7 @@ Status release_host_resources(const ClusterLayout& layout) {
   return delete_namespaces(layout);
 }
 
-Status start_stopped_processes(const Supervisor& supervisor) {
+Status start_stopped_processes(const Supervisor& supervisor, Migration migration) {
   const ClusterLayout& layout = supervisor.get_layout();
   BULKHEAD_RETURN_IF_ERROR(create_missing_files(supervisor.get_directory(), layout));
   const ProcessList stopped =
@@ -250,7 +254,7 @@ Status start_stopped_processes(const Supervisor& supervisor) {
   // An interrupted start may have left namespaces without their links.
   Status status = was_down ? delete_namespaces(layout) : Status();
   if (status.ok()) status = create_namespaces(layout);
-  if (status.ok()) status = launch_processes(supervisor, stopped);
+  if (status.ok()) status = launch_processes(supervisor, stopped, migration);
   if (status.ok()) status = wait_until_ready(supervisor);
   if (status.ok()) return {};
   status.Update(stop_in_order(supervisor, stopped));
@@ -267,7 +271,7 @@ Result<Supervisor> start_cluster(const fs::path& directory, const OptionsEditor&
   const bool is_new = !fs::exists(directory / kLayoutFileName);
   BULKHEAD_ASSIGN_OR_RETURN(layout, update_layout(directory, edit_options));
   Supervisor supervisor(directory, layout);
-  Status status = start_stopped_processes(supervisor);
+  Status status = start_stopped_processes(supervisor, is_new ? Migration::kSkip : Migration::kRun);
   if (status.ok()) return supervisor;
   // A cluster that never ran has no data, and would refuse the corrected options. After a timeout
   // its logs are the only evidence, so it stays.

@@ -2,11 +2,14 @@
 
 #include <absl/strings/escaping.h>
 
+#include <set>
+
 #include "common/files.h"
 #include "deployment/provisioner.h"
 #include "dev/namespaces.h"
 #include "dev/polling.h"
 #include "etcd_admin/member_replacement.h"
+#include "etcd_admin/migration.h"
 #include "security/crypto.h"
 
 namespace bulkhead {
@@ -70,14 +73,37 @@ Status replace_member(const Supervisor& supervisor, const ProcessSpec& member,
   return status;
 }
 
+TlsFiles get_tls_files(const Supervisor& supervisor, const ProcessSpec& process) {
+  const fs::path directory = supervisor.get_directory() / process.config_directory;
+  return {directory / "ca.pem", directory / "certificate.pem", directory / "key.pem"};
+}
+
+Status migrate_zone_of(const Supervisor& supervisor, const ProcessSpec& controller) {
+  const auto scope = NamespaceScope::enter(supervisor.get_layout().get_namespace(controller));
+  BULKHEAD_RETURN_IF_ERROR(scope.status());
+  std::vector<std::string> endpoints;
+  for (const ProcessSpec* member :
+       supervisor.get_layout().region.list_processes(Role::kEtcd, controller.zone)) {
+    endpoints.push_back(member->get_address());
+  }
+  const TlsFiles files = get_tls_files(supervisor, controller);
+  BULKHEAD_ASSIGN_OR_RETURN(identity, load_zone_identity(files));
+  BULKHEAD_ASSIGN_OR_RETURN(etcd, BlockingEtcd::open(endpoints, files));
+  Status status;
+  // The members may have just started, and have no leader yet.
+  const auto try_migration = [&, &etcd = etcd, &identity = identity] {
+    status = migrate_zone(etcd, identity).status();
+    return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status);
+  };
+  wait_until(kReplacementTimeout, try_migration, kMembershipRetryInterval);
+  return status;
+}
+
 // The marker misses a copy that was made during the member's last run. etcd exits when the leader
 // finds that its log has become shorter.
 bool is_rejected_by_leader(const Supervisor& supervisor, const ProcessSpec& member) {
   const auto scope = NamespaceScope::enter(supervisor.get_layout().get_namespace(member));
-  const fs::path directory = supervisor.get_directory() / member.config_directory;
-  auto etcd = BlockingEtcd::open(
-      {member.get_address()},
-      {directory / "ca.pem", directory / "certificate.pem", directory / "key.pem"});
+  auto etcd = BlockingEtcd::open({member.get_address()}, get_tls_files(supervisor, member));
   // A member learns of a leader only from a message that has passed the check.
   const auto has_leader = [&] {
     const auto status = etcd->fetch_member_status();
@@ -118,6 +144,16 @@ Status launch_etcd_members(const Supervisor& supervisor, const ProcessList& memb
     const ProcessList& peers = intact_peers[index];
     BULKHEAD_RETURN_IF_ERROR(peers.size() == 2 ? replace_member(supervisor, member, peers)
                                                : launch_member(supervisor, member));
+  }
+  return {};
+}
+
+Status migrate_zones(const Supervisor& supervisor) {
+  std::set<std::string> zones;
+  for (const ProcessSpec* controller :
+       supervisor.get_layout().region.list_processes(Role::kController)) {
+    if (zones.insert(controller->zone).second)
+      BULKHEAD_RETURN_IF_ERROR(migrate_zone_of(supervisor, *controller));
   }
   return {};
 }

@@ -9,5 +9,7 @@ namespace bulkhead {
 // removed from its cluster and added again with a new identity. Without such a quorum, the zone's
 // state is what the directories hold, as after a restore from a backup.
 Status launch_etcd_members(const Supervisor& supervisor, const ProcessList& members);
+// Runs `bulkhead etcd migrate` for every zone that needs it. Its etcd members must be running.
+Status migrate_zones(const Supervisor& supervisor);
 
 }  // namespace bulkhead

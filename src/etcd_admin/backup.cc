@@ -6,6 +6,7 @@
 #include "controller/state/etcd_keys.h"
 #include "controller/state/fingerprint.h"
 #include "coordination/feature_level_monitor.h"
+#include "etcd_admin/migration.h"
 
 namespace bulkhead {
 namespace {
@@ -117,8 +118,12 @@ Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity,
     operations.push_back({entry.key(), entry.value()});
   }
   BULKHEAD_RETURN_IF_ERROR(etcd.commit_in_batches(conditions, std::move(operations)));
-  const std::string format = format_feature_level(to_feature_level(backup.feature_level()));
-  return etcd.commit({conditions, {{kFormatKey, format}, {kRebuildKey, ""}}}).status();
+  // The servers may still run 0.4.0. The rebuild raises the level to the one that they have stored.
+  const FeatureLevel level =
+      std::max(to_feature_level(backup.feature_level()), kOldestFeatureLevel);
+  BULKHEAD_ASSIGN_OR_RETURN(last_operations, plan_migration(etcd, identity, level));
+  last_operations.push_back({kRebuildKey, ""});
+  return etcd.commit({conditions, std::move(last_operations)}).status();
 }
 
 Status save_backup(const std::filesystem::path& path, const pb::ZoneBackup& backup) {

@@ -29,7 +29,8 @@ Status PlacementService::start() {
   election_.emplace(runtime_, etcd_, kPlacementElectionPrefix, options_.name,
                     LeaderElection::Handlers{.on_elected = [this] { start_term(); },
                                              .on_deposed = [this] { end_term(); },
-                                             .network = &network_});
+                                             .network = &network_,
+                                             .awaits_feature_level = true});
   feature_level_monitor_.emplace(runtime_, etcd_, kPlacementSupportPrefix + options_.name,
                                  [this](FeatureLevel level) {
                                    election_->set_feature_level(level);

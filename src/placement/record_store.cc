@@ -9,8 +9,8 @@
 namespace bulkhead::placement {
 namespace {
 
-constexpr const char* kRecordKey = "placement/state";
-static_assert(std::string_view(kRecordKey).starts_with(kPlacementPrefix), "backups would omit it");
+static_assert(std::string_view(kPlacementRecordKey).starts_with(kPlacementPrefix),
+              "backups would omit it");
 constexpr Duration kEtcdTimeout = std::chrono::seconds(2);
 constexpr std::size_t kMaxQueuedUpdateCount = 1024;
 
@@ -42,7 +42,7 @@ void RecordStore::raise_format_version(std::uint32_t version) {
 void RecordStore::read_record(bool must_rewrite) {
   auto handle_reply = [this, must_rewrite](const Result<Etcd::RangeReply>& reply) {
     if (const Status status = reply.ok() ? load_record(*reply) : reply.status(); !status.ok()) {
-      spdlog::warn("cannot load {}: {}", kRecordKey, get_message(status));
+      spdlog::warn("cannot load {}: {}", kPlacementRecordKey, get_message(status));
       // Their callers give up, and must not be surprised by them much later.
       for (Update& update : std::exchange(updates_, {})) update.completion(status);
       return retry_timer_.start(kReportInterval,
@@ -51,7 +51,8 @@ void RecordStore::read_record(bool must_rewrite) {
     is_busy_ = false;
     if (must_rewrite || !updates_.empty()) write_record();
   };
-  etcd_.read_range({.start_key = kRecordKey}, kEtcdTimeout, scope_.wrap(std::move(handle_reply)));
+  etcd_.read_range({.start_key = kPlacementRecordKey}, kEtcdTimeout,
+                   scope_.wrap(std::move(handle_reply)));
 }
 
 Status RecordStore::load_record(const Etcd::RangeReply& reply) {
@@ -79,8 +80,8 @@ void RecordStore::write_record() {
       update.completion(status);
     }
   }
-  Etcd::Transaction transaction{.conditions = {fence_, {kRecordKey, revision_}},
-                                .operations = {{kRecordKey, record.SerializeAsString()}}};
+  Etcd::Transaction transaction{.conditions = {fence_, {kPlacementRecordKey, revision_}},
+                                .operations = {{kPlacementRecordKey, record.SerializeAsString()}}};
   auto handle_reply = [this, record = std::move(record), completions = std::move(completions)](
                           const Result<Etcd::TransactionReply>& reply) mutable {
     Status status = absl::UnavailableError("etcd did not confirm the change; retry");

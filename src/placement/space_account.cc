@@ -29,7 +29,7 @@ void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
       subtract_saturating(provisioned_bytes, provisioned_bytes_ + released_bytes);
   provisioned_bytes_ = provisioned_bytes;
 
-  // No report names a staged origin, or a new member of an earlier release. Counting them twice
+  // No report names a staged origin. Counting it twice
   // would refuse creates in a zone with room, so other growth settles the oldest reservations.
   for (Reservation& reservation : reservations_) {
     const std::uint64_t grown_bytes =

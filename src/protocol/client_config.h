@@ -32,9 +32,8 @@ inline pb::VolumeConfig make_client_config(pb::VolumeConfig config, ClientRole r
   return config;
 }
 
-// Whether a live migration's holder may be an agent of release 0.2.0, which states no agent_id and
-// cannot attach a volume with segments.
-inline bool may_have_legacy_holder(const pb::VolumeConfig& config) {
+// Whether a live migration's holder has no agent_id, in a volume without segments.
+inline bool has_unidentified_holder(const pb::VolumeConfig& config) {
   return config.attachment().has_peer() && config.attachment().agent_id().empty() &&
          !config.has_layout();
 }

@@ -9,14 +9,21 @@ namespace bulkhead {
 // rises once all its servers, controllers and placement services support the next one, and never
 // falls. Programs that do not support it are then refused. It says nothing about clients or `api`.
 enum class FeatureLevel : std::uint32_t {
-  kLevel1 = 1,  // Programs of this level do not state it.
-  kLevel2 = 2,
-  kLevel3 = 3,
+  kLevel1 = 1,  // Of 0.2.0, which does not state it.
+  kLevel2 = 2,  // Of 0.3.0.
+  kLevel3 = 3,  // Of 0.4.0.
   kLevel4 = 4,
 };
 
 // The level that this program supports, and at which a new zone starts.
 inline constexpr FeatureLevel kNewestFeatureLevel = FeatureLevel::kLevel4;
+// The lowest level at which this program serves, and of a program that may run beside it. Lower
+// levels occur only in stored data and in refusals.
+inline constexpr FeatureLevel kOldestFeatureLevel = FeatureLevel::kLevel3;
+// Ends every refusal of an older program or zone.
+inline constexpr char kUpgradeAdvice[] =
+    "a release before 0.4.0 cannot run beside this one. Upgrade through 0.4.0, or stop the zone, "
+    "upgrade all programs and run `bulkhead etcd migrate`";
 
 constexpr std::uint32_t to_number(FeatureLevel level) { return static_cast<std::uint32_t>(level); }
 

@@ -74,12 +74,14 @@ std::uint64_t merge_writer_numbers(const pb::SyncState& left, const pb::SyncStat
 }  // namespace
 
 PairManager::PairManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-                         InboundPeers& inbound, CatchUpRequest request_catch_up)
+                         InboundPeers& inbound, const LeaseSource& lease_source,
+                         CatchUpRequest request_catch_up)
     : runtime_(runtime),
       store_(store),
       replicas_(replicas),
       links_(links),
       inbound_(inbound),
+      lease_source_(lease_source),
       request_catch_up_(std::move(request_catch_up)),
       retry_timer_(runtime) {}
 
@@ -336,6 +338,11 @@ void PairManager::handle_unpaired(Replica& replica, const pb::PeerMessage& messa
 
 bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& peer) {
   if (peer.config().epoch() != replica.get_epoch()) return false;
+  // A server from before 0.4.0 tries to rejoin although the controller refuses it.
+  if (peer.supported_feature_level() == 0 &&
+      lease_source_.get_feature_level() >= FeatureLevel::kLevel4) {
+    return false;
+  }
   const pb::SyncState local = describe_replica(replica);
   if (is_stale(local, peer)) replicas_.mark_stale(replica);
   weigh_evidence(replica, peer);

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "replication/lease.h"
 #include "replication/replica_table.h"
 #include "transport/inbound_peers.h"
 #include "transport/peer_link.h"
@@ -17,7 +18,8 @@ class PairManager {
   using CatchUpRequest = absl::AnyInvocable<void(Replica&, Sequence)>;
 
   PairManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
-              InboundPeers& inbound, CatchUpRequest request_catch_up);
+              InboundPeers& inbound, const LeaseSource& lease_source,
+              CatchUpRequest request_catch_up);
 
   void update_replica(PairId id);
   // Handles sync_request, sync_reply, expected_sync_id, unpaired, is_sync_flushing and config.
@@ -60,6 +62,7 @@ class PairManager {
   ReplicaTable& replicas_;
   PeerLinks& links_;
   InboundPeers& inbound_;
+  const LeaseSource& lease_source_;
   CatchUpRequest request_catch_up_;
   absl::btree_set<PairId> unpaired_ids_;  // Degraded ones included.
   bool is_disk_slow_ = false;

@@ -1,5 +1,7 @@
 #include "replication/sync_state.h"
 
+#include "protocol/feature_level.h"
+
 namespace bulkhead {
 
 pb::SyncState describe_replica(const Replica& replica) {
@@ -9,6 +11,7 @@ pb::SyncState describe_replica(const Replica& replica) {
   state.set_last_sequence(replica.get_stored().last_sequence);
   state.set_committed_sequence(replica.get_stored().committed_sequence);
   state.set_cutover_epoch(record.cutover_epoch());
+  state.set_supported_feature_level(to_number(kNewestFeatureLevel));
   state.set_announces_writers(true);
   state.set_writer_number(record.writer_number());
   state.set_can_pair(replica.can_pair());

@@ -1,6 +1,7 @@
 #include "server/client_service.h"
 
 #include "common/injected_bug.h"
+#include "protocol/feature_level.h"
 #include "protocol/timing.h"
 
 namespace bulkhead {
@@ -30,6 +31,20 @@ bool may_have_other_writer(const Replica& replica, const pb::Open& open) {
   return open.writer_number() == 0 && writer_id != 0 && writer_id != get_writer_id(open);
 }
 
+// Every client since 0.4.0 sets the flag. A zone's feature level says nothing about its clients.
+bool is_from_old_client(const pb::ClientMessage& request) {
+  return (request.has_open() && !request.open().supports_barrier_checks()) ||
+         (request.has_watch() && !request.watch().open().supports_barrier_checks());
+}
+
+// The client logs the message and retries, so its requests wait and do not fail.
+void refuse_old_client(Connection& connection, const pb::ClientMessage& request) {
+  pb::ServerMessage reply = make_reply(request);
+  reply.mutable_closed()->set_reason(pb::Closed::INVALID);
+  reply.mutable_closed()->set_message(fmt::format("this client is refused: {}", kUpgradeAdvice));
+  connection.send(reply);
+}
+
 }  // namespace
 
 void ClientService::add_connection(std::unique_ptr<Connection> connection) {
@@ -47,6 +62,7 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
       connection.get_unsent_bytes() > kMaxUnsentBytes) {
     return close_connection(client_id);
   }
+  if (is_from_old_client(request)) return refuse_old_client(connection, request);
   switch (request.body_case()) {
     case pb::ClientMessage::kIo:
     case pb::ClientMessage::kAcceptedWriterNumber:
@@ -121,12 +137,6 @@ bool ClientService::can_open(const Replica& replica, const pb::Open& open) const
 void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   if (open.writer_number() != 0 && open.writer_number() == replica.get_record().writer_number())
     context_.replicator.get_writers().record_writer(replica, open.lock_id());
-  // A peer of format 2 announces no writer. But a client without an id stands for its whole
-  // attachment, and a pairing in that attachment has settled the writes of all earlier ones.
-  if (open.writer_id() == 0 && replica.is_primary() && open.epoch() == replica.get_epoch() &&
-      replica.get_synced_attachment_number() == open.attachment_number()) {
-    record_last_writer(replica, open);
-  }
   // The client of a later epoch may count the writes of a pair that this node has left.
   if (open.epoch() > replica.get_epoch() || open.acknowledged_sequence() == 0) return;
   context_.replicas.get_trust().require_sequence(replica, Sequence(open.acknowledged_sequence()));
@@ -190,10 +200,8 @@ void ClientService::handle_open(ClientId client_id, const pb::ClientMessage& req
     context_.replicas.commit_writes(*replica, Sequence(request.open().acknowledged_sequence()));
   }
   Connection& connection = *connections_.at(client_id);
-  sessions[id] = {client_id,
-                  std::make_unique<Session>(context_, *replica, connection, request.request_id(),
-                                            request.open()),
-                  request.open().supports_relay()};
+  sessions[id] = {client_id, std::make_unique<Session>(context_, *replica, connection,
+                                                       request.request_id(), request.open())};
   if (access == Access::kReadOnly) {
     sessions[id].session->set_holder_finder([this, id]() -> Session* {
       const auto holder = sessions_.find(id);
@@ -417,12 +425,11 @@ void ClientService::end_session(SessionMap& sessions, PairId id, pb::Closed::Rea
 
 std::vector<Connection*> ClientService::list_relay_clients(PairId id) const {
   std::vector<Connection*> clients;
-  if (const auto found = sessions_.find(id);
-      found != sessions_.end() && found->second.supports_relay) {
+  if (const auto found = sessions_.find(id); found != sessions_.end()) {
     clients.push_back(connections_.at(found->second.client_id).get());
   }
   for (auto [watch, end] = watches_.equal_range(id); watch != end; ++watch) {
-    if (watch->second.writer_arrived_at && watch->second.request.watch().open().supports_relay()) {
+    if (watch->second.writer_arrived_at) {
       clients.push_back(connections_.at(watch->second.client_id).get());
     }
   }

@@ -45,7 +45,6 @@ class ClientService {
   struct ActiveSession {
     ClientId client_id = 0;
     std::unique_ptr<Session> session;
-    bool supports_relay = false;
   };
   struct Watch {
     ClientId client_id = 0;

@@ -125,6 +125,8 @@ bool ControllerSession::send_placement_message(std::string placement_message) {
 void ControllerSession::handle_registered(const pb::Registered& registered) {
   if (registered.needs_configs()) return send_registration(true);
   if (registered.counter_floor() != 0) return store_counter_floor(registered.counter_floor());
+  if (to_feature_level(registered.feature_level()) < kOldestFeatureLevel)
+    return handle_refusal(kUpgradeAdvice);
   if (to_feature_level(registered.feature_level()) < to_feature_level(state_.feature_level())) {
     return handle_refusal(fmt::format(
         "the controller lacks the zone's feature level {}: upgrade it", state_.feature_level()));
@@ -244,7 +246,7 @@ void ControllerSession::save_state() {
   store_.set_node_metadata(state_.SerializeAsString());
   store_.flush([this, state = state_] {
     durable_state_ = state;
-    if (get_feature_level() >= FeatureLevel::kLevel3) replicas_.enable_kept_copy_reuse();
+    replicas_.enable_kept_copy_reuse();
   });
 }
 
@@ -275,16 +277,12 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
   for (const NodeId node_id : convert_integers<NodeId>(update.up_node_ids()))
     peers_.retry_peer(node_id);
   replicas_.get_trust().record_absent_peers(update.absent_peers());
-  for (const std::uint64_t id : update.discarded_volume_ids()) {
-    replicas_.discard_kept_copy(PairId(id));
-  }
   for (const pb::KeptCopy& copy : update.discarded_copies()) {
     kept_copies_.discard_listed_copy(copy);
     update_replica(PairId(copy.volume_id()));
   }
   handlers_.on_update(update);
-  const bool is_awaited = !update.configs().empty() || !update.discarded_volume_ids().empty() ||
-                          !update.discarded_copies().empty() ||
+  const bool is_awaited = !update.configs().empty() || !update.discarded_copies().empty() ||
                           (update.down_node_ids().empty() && update.up_node_ids().empty());
   run_after_flush([this, number = update.number(), is_awaited] {
     applied_update_number_ = number;
@@ -403,10 +401,8 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
   link_.expect_frame();
 }
 
-// A program of an earlier level may rejoin without a registration.
 void ControllerSession::record_clean_stop() {
-  if (get_feature_level() >= FeatureLevel::kLevel3)
-    replicas_.get_trust().record_clean_stop(state_.incarnation());
+  replicas_.get_trust().record_clean_stop(state_.incarnation());
 }
 
 void ControllerSession::announce_stop() {

@@ -76,7 +76,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       catch_up_(
           runtime, store, replicas_, recovery_links_, rejoin_allowance_.get_pacer(),
           [this](PairId id) { return copies_.find_remirror_pacer(id); }, repairer_),
-      pairs_(runtime, store, replicas_, peer_links_, inbound_peers_,
+      pairs_(runtime, store, replicas_, peer_links_, inbound_peers_, controller_,
              std::bind_front(&CatchUp::start_sending, &catch_up_)),
       replicator_(runtime, store, replicas_, inbound_peers_, io_dispatcher_.get_scheduler(),
                   [this](Replica& replica) {
@@ -114,9 +114,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       relays_({runtime, store, replicas_, pairs_, clients_, rejoin_allowance_, write_gate_,
                options_.address, options_.create_relay_cipher},
-              {.is_supported_by_zone =
-                   [this] { return controller_.get_feature_level() >= FeatureLevel::kLevel2; },
-               .on_message = std::bind_front(&Node::handle_relayed_message, this),
+              {.on_message = std::bind_front(&Node::handle_relayed_message, this),
                .request_report = [this] { placement_.schedule_report(); },
                .save_stopped =
                    [this](bool is_stopped) { controller_.save_relay_stopped(is_stopped); }}),

@@ -50,9 +50,7 @@ RelayManager::~RelayManager() {
   }
 }
 
-bool RelayManager::is_enabled() const {
-  return context_.create_cipher && !is_stopped_ && handlers_.is_supported_by_zone();
-}
+bool RelayManager::is_enabled() const { return context_.create_cipher && !is_stopped_; }
 
 bool RelayManager::needs_relay(const Replica& replica) const {
   return replica.is_primary() && replica.get_link() != nullptr &&

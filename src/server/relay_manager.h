@@ -30,7 +30,6 @@ class RelayManager {
     CipherFactory create_cipher;  // Without one, the node never relays.
   };
   struct Handlers {
-    absl::AnyInvocable<bool() const> is_supported_by_zone;
     absl::AnyInvocable<void(const std::shared_ptr<PeerChannel>&, const pb::PeerMessage&, Buffer)>
         on_message;
     Callback request_report;

@@ -33,7 +33,6 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       writer_id_(get_writer_id(open)),
       claim_(context.replicator.get_writers(), replica, open),
       has_abandoned_writes_(open.has_abandoned_writes()),
-      supports_barrier_checks_(open.supports_barrier_checks()),
       pair_id_(replica.get_id()),
       instance_(replica.get_instance()),
       generation_(replica.get_session_generation()),
@@ -47,7 +46,6 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       totals_(context.activity.get_totals(pair_id_)),
       prover_(context.runtime, context.proofs, [this] { advance_if_current(); }),
       throttle_timer_(context.runtime) {
-  supports_suspension_ = open.supports_suspension();
   BULKHEAD_CHECK(find_replica() == &replica && replica.is_epoch_durable() &&
                      open.attachment_number() == attachment_number_ &&
                      open.acknowledged_sequence() <= inherited_sequence_,
@@ -141,8 +139,7 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
   }
   start_requests(replica, now);
   // It stays in the client's window, so no more writes than before can precede a read.
-  if (supports_suspension_ && !throttled_requests_.empty() &&
-      throttled_requests_.back().id == request_id) {
+  if (!throttled_requests_.empty() && throttled_requests_.back().id == request_id) {
     Request& waiting = throttled_requests_.back();
     if (!waiting.data.empty() && !try_keep_payload(waiting)) {
       waiting.is_suspended = true;
@@ -302,8 +299,7 @@ void Session::start_requests(Replica& replica, Time now) {
   if (replica.get_writable_size() < replica.get_config().size_bytes() || !oversized_writes_.empty())
     sort_oversized_writes(replica);
   const bool is_writer_established = role_ == ClientRole::kHolder && establish_writer(replica);
-  if (supports_suspension_ && replica.is_degraded() && !replica.is_paired())
-    suspend_stalled_writes();
+  if (replica.is_degraded() && !replica.is_paired()) suspend_stalled_writes();
   if (unsequenced_writes_.empty()) return;
   now = context_.runtime.get_time();  // A lease must be checked against the present.
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
@@ -390,21 +386,13 @@ void Session::propose_early_succession(const Replica& replica) {
 // so its writer is no witness until the controller has recorded the current number.
 void Session::propose_current_writer(const Replica& replica) {
   const std::uint64_t number = replica.get_record().writer_number();
-  if (number == 0 || early_succession_timer_.is_pending() || !can_record_succession(replica))
-    return;
+  if (number == 0 || early_succession_timer_.is_pending()) return;
   early_succession_timer_.start(kEarlySuccessionRetryInterval, [this] { advance_if_current(); });
   propose_succession(replica, number);
 }
 
 bool Session::is_succession_unrecorded(const Replica& replica, std::uint64_t number) const {
-  return replica.get_config().min_witness_number() < number && claim_.has_rival(replica) &&
-         can_record_succession(replica);
-}
-
-// A peer may pass on a config of level 3 before the controller has announced that level.
-bool Session::can_record_succession(const Replica& replica) const {
-  return replica.get_config().min_witness_number() != 0 ||
-         context_.proofs.lease_source.get_feature_level() >= FeatureLevel::kLevel3;
+  return replica.get_config().min_witness_number() < number && claim_.has_rival(replica);
 }
 
 void Session::propose_succession(const Replica& replica, std::uint64_t number) {
@@ -442,7 +430,7 @@ void Session::resume_pinning_writes(Replica& replica) {
   }
   if (space.is_waiting_for_space(pair_id_)) {
     has_awaited_space_ = true;
-    if (supports_suspension_) suspend_pinning_writes();
+    suspend_pinning_writes();
   }
   for (; !resumed_writes.empty(); resumed_writes.pop_back())
     unsequenced_writes_.push_front(std::move(resumed_writes.back()));
@@ -525,7 +513,7 @@ bool Session::may_sequence_write_to(ByteRange range, Time read_arrived_at) const
 // Only the holder's client knows of the writes that it has not sent, and whether anybody waits.
 bool Session::admit_peer_read(const Request& read) {
   if (may_sequence_write_to(read.range, read.arrived_at)) return false;
-  if (!supports_barrier_checks_ || passed_check_number_ >= read.barrier_check_number) return true;
+  if (passed_check_number_ >= read.barrier_check_number) return true;
   if (sent_check_number_ == passed_check_number_) {
     sent_check_number_ = ++context_.last_barrier_check_number;
     pb::ServerMessage message = make_message(0);
@@ -543,20 +531,12 @@ Status Session::pass_barrier_check(std::uint64_t number) {
   return {};
 }
 
-// An idle agent of release 0.2.0 opens no session, and takes no writer number. A later client in
-// its place withdraws its abandoned writes; see VolumeSession::withdraw_unannounced_writes().
-bool Session::needs_holder_session(const Replica& replica) const {
-  return !may_have_legacy_holder(replica.get_config()) ||
-         context_.replicator.get_writers().may_have_other_writer(replica, /*lock_id=*/0);
-}
-
 // A client without a writer_id shares its predecessor's, so a base read needs its own rule.
 bool Session::can_start_read(const Replica& replica, const Request& request) const {
   if (request.is_probe) return replica.contains(request.range);
   if (find_holder_) {
     Session* holder = find_holder_();
-    if (holder != nullptr ? !holder->admit_peer_read(request) : needs_holder_session(replica))
-      return false;
+    if (holder == nullptr || !holder->admit_peer_read(request)) return false;
   }
   return replica.contains(request.range) &&
          (!replica.may_lack_writes_of_others(writer_id_) || is_bug_injected("read_unsettled")) &&

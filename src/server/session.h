@@ -130,9 +130,7 @@ class Session {
   void propose_early_succession(const Replica& replica);
   void propose_current_writer(const Replica& replica);
   [[nodiscard]] bool is_succession_unrecorded(const Replica& replica, std::uint64_t number) const;
-  [[nodiscard]] bool can_record_succession(const Replica& replica) const;
   void propose_succession(const Replica& replica, std::uint64_t number);
-  [[nodiscard]] bool needs_holder_session(const Replica& replica) const;
   void start_admitted_reads(Replica& replica, Time now);
   bool try_sequence_write(Replica& replica, Time now);
   void sort_oversized_writes(const Replica& replica);
@@ -168,7 +166,6 @@ class Session {
   Timer succession_timer_{context_.runtime};
   Timer early_succession_timer_{context_.runtime};
   bool has_abandoned_writes_;
-  bool supports_barrier_checks_;
   std::uint64_t sent_check_number_ = 0;
   std::uint64_t passed_check_number_ = 0;
   std::function<Session*()> find_holder_;
@@ -187,7 +184,6 @@ class Session {
   std::deque<Request> unsequenced_writes_;
   std::deque<Request> oversized_writes_;
   std::deque<Request> pinning_writes_;  // They wait for space for snapshots, and let others pass.
-  bool supports_suspension_ = false;
   std::uint64_t stalled_bytes_ = 0;     // Taken from SessionContext::free_stalled_bytes.
   std::uint64_t space_generation_ = 0;  // In which all of those were last checked.
   std::deque<Request> sequenced_writes_;

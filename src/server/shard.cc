@@ -13,7 +13,7 @@ constexpr Duration kMaxFileSystemPollInterval = std::chrono::seconds(5);
 // Leaves a malformed state to the node, which refuses it.
 void replace_zone_identity(Store& store, const ZoneIdentity& identity) {
   pb::NodeState state;
-  if (!state.ParseFromString(store.get_node_metadata()) || !state.has_zone_identity()) return;
+  if (!state.ParseFromString(store.get_node_metadata())) return;
   state.mutable_zone_identity()->set_region_id(identity.region_id);
   state.mutable_zone_identity()->set_zone_id(identity.zone_id);
   if (std::string bytes = state.SerializeAsString(); bytes != store.get_node_metadata())

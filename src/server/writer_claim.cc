@@ -25,7 +25,7 @@ void WriterClaim::reserve_number(ReplicaTable& replicas, Replica& replica) {
   if (state_ != State::kUnclaimed || !replica.is_paired()) return;
   state_ = State::kReserved;
   // A client's number never rises, because the members would refuse its own earlier Open or Watch
-  // as superseded. It falls only if both members have lost it, as those of an earlier release do.
+  // as superseded. It falls only if both members have lost it.
   const std::uint64_t next_number = replica.get_record().writer_number() + 1;
   number_ = number_ == 0 ? next_number : std::min(number_, next_number);
   // A rival counts until both members have stored the number, and this client knows it.

@@ -132,11 +132,14 @@ def add_snapshots_and_clones(cluster: Cluster) -> list[FixtureVolume]:
     return [*volumes, image.create_clone("last-clone", "last")]
 
 
-def save_etcd_snapshot(member: Process, path: Path) -> None:
+def list_etcdctl_arguments(member: Process) -> list[str | Path]:
     directory = member.config_path.parent
-    run_command("etcdctl", "--endpoints", f"https://{member.address}",
-                "--cacert", directory / "ca.pem", "--cert", directory / "certificate.pem",
-                "--key", directory / "key.pem", "snapshot", "save", path)
+    return ["etcdctl", "--endpoints", f"https://{member.address}", "--cacert", directory / "ca.pem",
+            "--cert", directory / "certificate.pem", "--key", directory / "key.pem"]
+
+
+def save_etcd_snapshot(member: Process, path: Path) -> None:
+    run_command(*list_etcdctl_arguments(member), "snapshot", "save", path)
 
 
 def restore_etcd_snapshot(member: Process, path: Path) -> None:

@@ -23,7 +23,7 @@ REPORTED_VIOLATION_LIMIT = 5
 
 def check_linearizability(record: Record) -> Iterator[str]:
     for volume_id, history in record.volumes.items():
-        for violation in find_register_violations(history, record.upgrade_end_time):
+        for violation in find_register_violations(history):
             yield f"{volume_id} {violation}"
 
 

@@ -1,7 +1,6 @@
 """Drives a local cluster through the command line, the HTTPS API and signals."""
 
 import contextlib
-import functools
 import http.client
 import json
 import os
@@ -19,11 +18,6 @@ from harness.namespace import enter_namespace
 COMMAND_TIMEOUT_SECONDS = 180
 API = "api-1"
 AGENTS = ("agent-1", "agent-2")
-
-
-@functools.cache
-def read_delete_help(program: Path) -> str:
-    return subprocess.check_output([program, "volume", "delete", "--help"], text=True)
 
 
 class CommandError(Exception):
@@ -93,11 +87,6 @@ class Cluster:
         return self.run_program(*arguments, "--config", str(self.directory / f"{agent}.toml"),
                                 "--retries", "60", "--timeout", "90s",
                                 program=self.upgraded_programs.get(API))
-
-    def has_purge_option(self) -> bool:
-        """Version 0.2.0 refuses that option, and always purges."""
-        program = self.upgraded_programs.get(API, self.program)
-        return "--purge" in read_delete_help(program)
 
     def create(self, zone_count: int, server_count: int, shard_count: int,
                has_namespaces: bool) -> None:

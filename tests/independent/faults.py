@@ -199,11 +199,6 @@ def get_other_agent(volume: Volume) -> str:
     return AGENTS[1 - AGENTS.index(volume.agent)]
 
 
-def has_distinct_sockets(testbed: Testbed) -> bool:
-    """An agent of the previous release gives every attachment of a volume the same socket."""
-    return time.monotonic() > testbed.record.upgrade_end_time
-
-
 def move_attachment(testbed: Testbed, volume: Volume, generator: random.Random,
                     partition: contextlib.AbstractContextManager[None] | None = None) -> None:
     """Detaches by force and attaches again, while the former client sends and reconnects."""
@@ -211,7 +206,7 @@ def move_attachment(testbed: Testbed, volume: Volume, generator: random.Random,
     history = testbed.record.volumes[volume.id]
     former_client = volume.client
     assert former_client
-    keeps_agent = not partition and has_distinct_sockets(testbed) and generator.random() < 0.3
+    keeps_agent = not partition and generator.random() < 0.3
     with contextlib.ExitStack() as stack:
         if partition:
             stack.enter_context(partition)
@@ -252,8 +247,7 @@ def recreate_volume(testbed: Testbed, volume: Volume, generator: random.Random) 
     testbed.stop_client(volume)
     log_event(f"delete {volume.id}")
     testbed.cluster.run_client("volume", "detach", volume.id, agent=volume.agent)
-    testbed.cluster.run_client("volume", "delete", volume.id,
-                               *["--purge"] * testbed.cluster.has_purge_option())
+    testbed.cluster.run_client("volume", "delete", volume.id, "--purge")
     volume.agent = generator.choice(AGENTS)
     testbed.create_volume(volume)
 

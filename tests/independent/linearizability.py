@@ -24,25 +24,22 @@ class Group:
     latest_start: float
 
 
-def get_effect_deadline(update: Operation, operations: list[Operation], last_attachment: int,
-                        upgrade_end_time: float) -> float:
+def get_effect_deadline(update: Operation, operations: list[Operation],
+                        last_attachment: int) -> float:
     """Returns the time after which `update` can no longer take effect on the cell.
 
     An unacknowledged update takes effect before any request that follows its failure, or never.
-    Before `upgrade_end_time` it may take effect until the cell is written again. No update takes
-    effect after a later attachment has used the cell.
+    No update takes effect after a later attachment has used the cell.
     """
-    is_settled = update.error is None or update.start > upgrade_end_time
-    if is_settled and update.attachment == last_attachment:
-        return update.end
-    deadline = update.end if is_settled else math.inf
+    deadline = update.end
+    if update.attachment == last_attachment:
+        return deadline
     first_index = bisect.bisect_left(operations, update.start, key=lambda other: other.start)
     for index in range(first_index, len(operations)):
         other = operations[index]
         if other.start > deadline:
             break
-        is_overwrite = other.is_acknowledged_update and other.start > update.end
-        if is_overwrite or (other.error is None and other.attachment > update.attachment):
+        if other.error is None and other.attachment > update.attachment:
             deadline = min(deadline, other.end)
     return deadline
 
@@ -74,8 +71,7 @@ class GroupIndex:
         return None
 
 
-def find_cell_violation(cell: int, operations: list[Operation],
-                        upgrade_end_time: float = -math.inf) -> str | None:
+def find_cell_violation(cell: int, operations: list[Operation]) -> str | None:
     """`operations` are those that cover `cell`, sorted by start time."""
     last_attachment = max(operation.attachment for operation in operations)
     writes: dict[int, Operation] = {}
@@ -86,7 +82,7 @@ def find_cell_violation(cell: int, operations: list[Operation],
     for update in operations:
         if update.kind not in UPDATE_KINDS:
             continue
-        deadline = get_effect_deadline(update, operations, last_attachment, upgrade_end_time)
+        deadline = get_effect_deadline(update, operations, last_attachment)
         group = Group(update.values[0], deadline, update.start)
         if update.kind == Kind.WRITE:
             writes[group.value] = update
@@ -143,7 +139,7 @@ def narrow_snapshots(operations: list[Operation]) -> Iterator[Operation]:
             yield operation
 
 
-def find_register_violations(history: VolumeHistory, upgrade_end_time: float) -> Iterator[str]:
+def find_register_violations(history: VolumeHistory) -> Iterator[str]:
     operations_by_cell = defaultdict(list)
     for operation in sorted(narrow_snapshots(history.operations),
                             key=lambda operation: operation.start):
@@ -151,7 +147,7 @@ def find_register_violations(history: VolumeHistory, upgrade_end_time: float) ->
             for cell in operation.cells:
                 operations_by_cell[cell].append(operation)
     for cell, operations in sorted(operations_by_cell.items()):
-        if violation := find_cell_violation(cell, operations, upgrade_end_time):
+        if violation := find_cell_violation(cell, operations):
             yield f"cell {cell}: {violation}"
 
 

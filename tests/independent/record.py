@@ -212,7 +212,5 @@ class Record:
     unexpected_exits: list[str] = field(default_factory=list)
     leaked_bytes: int = 0
     kept_copies: list[KeptCopy] = field(default_factory=list)
-    # The previous release ran until then. It did not settle the writes of a departed client.
-    upgrade_end_time: float = -math.inf
     fault_names: list[str] = field(default_factory=list)
     abort_reason: str | None = None

@@ -85,8 +85,6 @@ def run_observer(record: Record, observe: Callable[[], None]) -> None:
 def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
     cluster = Cluster(options.previous_program or options.program, options.directory)
     testbed = Testbed(cluster, options.seed, options.requests_per_second, options.has_segments)
-    if options.previous_program:
-        testbed.record.upgrade_end_time = math.inf
     targets = [testbed.observe_memberships, CommitObserver(testbed).observe_commits]
     if options.zone_count > 1:
         targets.append(testbed.probe_healthy_zone)

@@ -167,12 +167,9 @@ CONTROLS = {
     "late_zeroing": ("linearizability", make_record(
         make_write(1, 0, 1), make_write(0, 2, 3, ABANDONED), make_read(1, 4, 5),
         make_read(0, 6, 7))),
-    "late_write_during_an_upgrade": (None, make_record(
-        make_write(1, 0, 1, ABANDONED), make_read(0, 2, 3), make_read(1, 4, 5),
-        upgrade_end_time=6)),
     "late_write_after_overwrite": ("linearizability", make_record(
         make_write(1, 0, 1, DISCONNECTED), make_write(2, 2, 3), make_read(1, 4, 5),
-        disruptions=AGENT_RESTART, upgrade_end_time=6)),
+        disruptions=AGENT_RESTART)),
     "late_write_after_next_attachment": ("linearizability", make_record(
         make_write(1, 0, 9, "EPERM"), make_read(0, 2, 3, attachment=2),
         make_read(1, 4, 5, attachment=2), fences=[Fence(1, 1, 1.5)])),

@@ -168,7 +168,7 @@ class Testbed:
                     ("attach", "POST", f"{path}/attach", {"host": "probe"}),
                     ("show", "GET", path, None),
                     ("detach", "POST", f"{path}/detach", {"host": "probe"}),
-                    ("delete", "DELETE", path + "?purge=true" * self.cluster.has_purge_option(),
+                    ("delete", "DELETE", path + "?purge=true",
                      None)):
                 if self.is_finished.wait(PROBE_INTERVAL_SECONDS):
                     return
@@ -227,7 +227,7 @@ class Testbed:
 
     def list_kept_copies(self, volume: Volume) -> list[Any]:
         reply = self.cluster.run_client("volume", "explain", volume.id)
-        return list(reply.get("kept_copies", []))  # The previous release keeps none.
+        return list(reply["kept_copies"])
 
     def discard_kept_copies(self) -> None:
         """Acts as the operator for the copies that need one. check_kept_copies judges them."""

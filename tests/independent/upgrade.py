@@ -1,7 +1,6 @@
 """Upgrades the first zone, the API and the agents one process at a time, with faults in between."""
 
 import random
-import time
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -16,7 +15,7 @@ from independent.record import Kind
 from independent.testbed import ZONE, Testbed
 from independent.writer_faults import run_pending_fence_episode
 
-# The order of docs/operations.md.
+# The order of docs/upgrading.md.
 ROLES = ("controller", "placement", "server", "api", "agent")
 FEATURE_LEVEL = 4
 
@@ -35,7 +34,6 @@ def replace_primary(testbed: Testbed, generator: random.Random) -> None:
 
 
 def change_volumes(testbed: Testbed, generator: random.Random) -> None:
-    """Without concurrent faults, during which the previous release did not keep its promises."""
     moved, resized, recreated = generator.sample(testbed.volumes, 3)
     move_attachment(testbed, moved, generator)
     resize_volume(testbed, resized, generator)
@@ -51,7 +49,6 @@ def finish_upgrade(program: Path, testbed: Testbed, generator: random.Random) ->
         return bool(summary["feature_level"] == FEATURE_LEVEL)
 
     wait_until(has_raised_feature_level, RECOVERY_TIMEOUT_SECONDS, f"feature level {FEATURE_LEVEL}")
-    testbed.record.upgrade_end_time = time.monotonic()
 
 
 MIXED_EPISODES: list[tuple[str, Episode]] = [
@@ -70,7 +67,6 @@ def list_upgrade_episodes(testbed: Testbed, program: Path,
         yield f"upgrade {name}", partial(upgrade_process, name, program)
         yield "replace_primary", replace_primary
         yield generator.choice(MIXED_EPISODES)
-        # Only the new controller waits until a member has stored a fence.
-        if name.startswith(f"{ZONE}-server") and not is_shuffled:
+        if name.startswith(f"{ZONE}-server"):
             yield "pending_fence", run_pending_fence_episode
     yield "finish the upgrade", partial(finish_upgrade, program)

@@ -11,7 +11,7 @@ from independent.api_faults import call_until_final
 from independent.cluster import ApiConnection
 from independent.faults import (
     DEFAULT_BUDGET, GRANT_SECONDS, Episode, choose_flaps, choose_roles, get_other_agent,
-    has_distinct_sockets, interrupt_process, interrupt_roles, run_concurrently)
+    interrupt_process, interrupt_roles, run_concurrently)
 from independent.record import Fence, Kind
 from independent.testbed import ZONE, Testbed, log_event
 
@@ -127,8 +127,6 @@ def run_pending_fence_episode(testbed: Testbed, generator: random.Random) -> Non
                                call_until_final(cluster, None, *request).status, 200)
         end = time.monotonic()
     history.fences.append(Fence(volume.attachment, start, end))
-    if not has_distinct_sockets(testbed):
-        volume.agent = get_other_agent(volume)
     testbed.attach_volume(volume)
     testbed.start_client(volume)
     time.sleep(1)

@@ -17,7 +17,7 @@ from harness.cli import BINARY_DIRECTORY
 from harness.s3_server import BUCKET, REGION
 
 PACK_SIZE = 4 * MIB
-RELEASED_PROGRAM = BINARY_DIRECTORY.parent / "releases" / "9ba5358" / "bulkhead"
+RELEASED_PROGRAM = BINARY_DIRECTORY.parent / "releases" / "8bbe6a0d" / "bulkhead"
 
 
 class Store:

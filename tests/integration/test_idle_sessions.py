@@ -5,12 +5,11 @@ import time
 import nbd
 import pytest
 
-from harness import connect_nbd, poll_command, read_range, wait_until, write_range
+from harness import connect_nbd, poll_command, read_range, wait_until
 from harness.api import Api
 from test_agent_upgrade import start_write
 from test_attachment_identity import call_agent
 from test_live_migration import Migration, with_each_layout
-from test_mixed_pairs import RELEASED_PROGRAM, ReleasedCli
 
 SESSION_CHECK_SECONDS = 8  # The longest interval between an agent's checks of an idle session.
 
@@ -77,18 +76,6 @@ def test_destination_reads_after_the_primary_of_an_idle_source_fell_silent(start
     assert is_complete
 
 
-@pytest.mark.skipif(not RELEASED_PROGRAM.exists(), reason="needs `make build-releases`")
-def test_destination_reads_from_an_idle_source_of_release_0_2_0(start_cluster):
-    cluster = start_cluster(agents=2, servers_per_zone=2)
-    cluster.create_volume("data")
-    cluster.stop_processes("agent-1")
-    ReleasedCli(cluster.config_path).run("dev", "start", "--dir", cluster.directory, "agent-1")
-    source = connect_nbd(cluster.attach_volume("data"))
-    write_range(source, b"initial")
-    restart_servers(cluster)
-    assert read_range(attach_destination(cluster), 7, timeout_seconds=15) == b"initial"
-
-
 @pytest.mark.parametrize("has_agent_id", [False, True])
 def test_abandoned_first_write_changes_no_block_that_the_destination_has_read(
         start_cluster, has_agent_id):
@@ -114,10 +101,9 @@ def test_abandoned_first_write_changes_no_block_that_the_destination_has_read(
 
     buffer = nbd.Buffer(4096)
     cookie = destination.aio_pread(buffer, 0)
-    is_complete = poll_command(destination, cookie, 5 if has_agent_id else 30)
-    assert is_complete != has_agent_id
+    assert not poll_command(destination, cookie, 5)
     cluster.resume_processes("agent-1")
-    assert is_complete or poll_command(destination, cookie, 60)
+    assert poll_command(destination, cookie, 60)
     assert poll_command(guest, live_cookie, 60)
     assert read_range(guest, 4096, 8192) == b"g" * 4096
     assert buffer.to_bytearray() == read_range(guest, 4096)

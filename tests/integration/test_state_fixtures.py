@@ -43,6 +43,9 @@ class OpenedFixture:
         cluster.start_processes(*list_names(cluster, "etcd"))
 
     def start_zone(self, absent_servers):
+        config_path = self.cluster.list_processes("controller")[0].config_path
+        wait_until(lambda: self.cluster.cli.try_run(
+            "etcd", "migrate", "--controller-config", config_path).returncode == 0, "a migration")
         names = list_names(self.cluster, "controller", "placement", "server", "api", "agent")
         self.cluster.start_processes(*set(names) - set(absent_servers))
         wait_until(lambda: self.cluster.cli.try_run(

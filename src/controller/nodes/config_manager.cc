@@ -41,8 +41,7 @@ void ConfigManager::commit_record(pb::VolumeRecord record, Priority priority,
   BULKHEAD_CHECK(was_idle, "volume {:016x} is already changing", record.volume_id());
   BULKHEAD_CHECK(!record.is_unconfirmed(), "volume {:016x} is unconfirmed", record.volume_id());
   // Every succession of a new pair's writers is recorded, so its first writer is a witness.
-  if (zone_.feature_level >= FeatureLevel::kLevel3 &&
-      zone_.volumes.find(VolumeId(record.volume_id())) == nullptr) {
+  if (zone_.volumes.find(VolumeId(record.volume_id())) == nullptr) {
     record.set_min_witness_number(1);
   }
   record.set_version(record.version() + 1);

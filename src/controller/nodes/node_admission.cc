@@ -8,6 +8,7 @@ namespace {
 Status check_feature_level(const ZoneState& zone, const pb::Register& registration) {
   const FeatureLevel level = to_feature_level(registration.description().supported_feature_level());
   if (level >= zone.required_feature_level) return {};
+  if (level < kOldestFeatureLevel) return absl::FailedPreconditionError(kUpgradeAdvice);
   return make_error(StatusCode::kFailedPrecondition,
                     "it supports feature level {} and the zone has level {}: upgrade it",
                     to_number(level), to_number(zone.required_feature_level));
@@ -17,13 +18,13 @@ const NodeState* find_node(const ZoneState& zone, const pb::Register& registrati
   return zone.nodes.find(NodeId(registration.description().member().node_id()));
 }
 
-Status check_origin(const ZoneState& zone, UnidentifiedDiskPolicy policy,
-                    const pb::Register& registration) {
+// A disk that only 0.2.0 has used has no zone identity, and may be of any region.
+Status check_origin(const ZoneState& zone, const pb::Register& registration) {
   if (registration.has_zone_identity()) {
     return check_zone_identity("its disk", registration.zone_identity(), zone.identity);
   }
   const NodeState* node = find_node(zone, registration);
-  if (policy == UnidentifiedDiskPolicy::kAdmit || registration.volume_ids().empty() ||
+  if (registration.volume_ids().empty() ||
       (node != nullptr && !node->get_member().server_name().empty()) ||
       std::ranges::any_of(registration.volume_ids(), [&](std::uint64_t id) {
         return zone.volumes.find(VolumeId(id)) != nullptr;
@@ -31,8 +32,9 @@ Status check_origin(const ZoneState& zone, UnidentifiedDiskPolicy policy,
     return {};
   }
   return absl::FailedPreconditionError(
-      "the zone's records name neither its disk nor any volume on it: check its data_path, or run "
-      "`bulkhead rebuild start` if the disk is this zone's and etcd has lost records");
+      "its disk states no zone, and the zone's records name neither it nor any volume on it: check "
+      "its data_path, or stop it and run `bulkhead disk relabel --force` if the disk is this "
+      "zone's");
 }
 
 // A disk may move to another server or address. A clone differs from that in that the original
@@ -52,16 +54,6 @@ Status check_clone(const ZoneState& zone, const pb::Register& registration) {
 
 }  // namespace
 
-UnidentifiedDiskPolicy choose_unidentified_disk_policy(const ZoneState& zone) {
-  const bool may_have_lost_records = zone.needs_rebuild || zone.is_rebuild_unaccepted;
-  const bool is_requested =
-      zone.rebuild_request && zone.rebuild_request->action() == pb::ControlRebuild::START;
-  return zone.nodes.get_nodes().empty() || is_requested ||
-                 (may_have_lost_records && zone.feature_level == FeatureLevel::kLevel1)
-             ? UnidentifiedDiskPolicy::kAdmit
-             : UnidentifiedDiskPolicy::kRefuse;
-}
-
 bool is_registered_elsewhere(const ZoneState& zone, const pb::Register& registration) {
   const pb::Member& member = registration.description().member();
   if (!zone.nodes.is_in_service(NodeId(member.node_id()))) return false;
@@ -69,10 +61,9 @@ bool is_registered_elsewhere(const ZoneState& zone, const pb::Register& registra
   return known.server_name() != member.server_name() || !has_same_addresses(known, member);
 }
 
-Status admit_node(ZoneState& zone, UnidentifiedDiskPolicy policy,
-                  const pb::Register& registration) {
+Status admit_node(ZoneState& zone, const pb::Register& registration) {
   Status status = check_feature_level(zone, registration);
-  status.Update(check_origin(zone, policy, registration));
+  status.Update(check_origin(zone, registration));
   status.Update(check_clone(zone, registration));
   if (!status.ok()) {
     const std::string& name = registration.description().member().server_name();

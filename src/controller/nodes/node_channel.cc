@@ -41,10 +41,6 @@ void NodeChannel::open(Connection& connection, const pb::Register& registration,
   registered.set_feature_level(to_number(zone_.feature_level));
   registered.mutable_down_node_ids()->Add(down_peer_ids_.begin(), down_peer_ids_.end());
   pb::ControllerToNode message;
-  // A server of an earlier release cannot receive fragments.
-  if (registered.ByteSizeLong() > kMaxMessageSize - kUpdatePartSize) {
-    for (pb::VolumeConfig& config : *registered.mutable_configs()) remove_unneeded_labels(config);
-  }
   *message.mutable_registered() = std::move(registered);
   connection.send(message);
 }
@@ -63,7 +59,7 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
       *registered.add_absent_peers() = *std::move(absence);
     has_any_peer_moved |= peer.record.has_moved();
   }
-  // A controller of an earlier release may have sent the current version without its summary.
+  // A config that a release before 0.4.0 has stored may lack its summary.
   const bool may_lack_summaries = registration.feature_level() < to_number(FeatureLevel::kLevel3);
   if (!has_moved && !has_any_peer_moved && !may_lack_summaries &&
       zone_.volumes.has_current_versions(registration)) {
@@ -169,11 +165,6 @@ void NodeChannel::push_absence(NodeId peer_id) {
 
 void NodeChannel::push_feature_level() {
   if (connection_ == nullptr) return;
-  // Below feature level 3, a large config has no snapshot summary.
-  for (const VolumeId id : zone_.volumes.get_node_usage(node_id_).volume_ids) {
-    const pb::VolumeRecord* record = zone_.volumes.find_for_node(id, node_id_);
-    if (record != nullptr && record->has_snapshots()) unsent_volume_ids_.insert(id);
-  }
   send_update();
 }
 
@@ -231,13 +222,8 @@ void NodeChannel::send_update() {
     update.Clear();
   }
   update.set_number(++sent_update_number_);
-  for (pb::KeptCopy& copy : std::exchange(unsent_discarded_copies_, {})) {
-    if (zone_.feature_level >= FeatureLevel::kLevel3) {
-      *update.add_discarded_copies() = std::move(copy);
-    } else {
-      update.add_discarded_volume_ids(copy.volume_id());
-    }
-  }
+  for (pb::KeptCopy& copy : std::exchange(unsent_discarded_copies_, {}))
+    *update.add_discarded_copies() = std::move(copy);
   for (auto& [id, hint] : std::exchange(unsent_hints_, {})) {
     if (hint) {
       *update.add_hints() = *std::move(hint);

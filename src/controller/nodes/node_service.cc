@@ -120,7 +120,7 @@ Time NodeService::get_synchronized_at() const {
 }
 
 Status NodeService::check_registration(const pb::Register& registration) {
-  Status status = admit_node(zone_, choose_unidentified_disk_policy(zone_), registration);
+  Status status = admit_node(zone_, registration);
   if (status.ok()) return is_superseded(registration) ? absl::UnavailableError("") : Status();
   if (!is_registered_elsewhere(zone_, registration)) return status;
   // The original registers again. Its new incarnation exposes the clone even while it is down.

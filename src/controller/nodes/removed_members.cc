@@ -19,7 +19,7 @@ std::vector<NodeId> list_recorded_holder_ids(const ZoneState& zone, const pb::Vo
   return ids;
 }
 
-// An earlier release records no removal, and a rebuild loses them. So a node that has been away
+// A release before 0.4.0 records no removal, and a rebuild loses them. So a node that has been away
 // since either may keep a copy of any pair. One that has been back has reported its copies, of
 // which a later term knows only that there were some.
 bool may_keep_unrecorded_copy(const NodeState& node, VolumeId id) {

@@ -126,8 +126,6 @@ void HintManager::store_second_copy(VolumeId id, NodeId member_id,
               });
 }
 
-bool HintManager::can_store_hints() const { return zone_.feature_level >= FeatureLevel::kLevel3; }
-
 void HintManager::push_config(VolumeId id, const NodeSet& node_ids, std::uint64_t version,
                               NodesCallback on_done) {
   const auto acknowledged_ids = std::make_shared<NodeSet>();
@@ -177,7 +175,6 @@ void HintManager::store_hints(VolumeId id, const NodeSet& node_ids, NodesCallbac
 HintManager::NodeSet HintManager::choose_holders(const pb::VolumeRecord& record, std::size_t count,
                                                  const NodeSet& excluded_ids) const {
   NodeSet holder_ids;
-  if (!can_store_hints()) return holder_ids;
   const pb::VolumeConfig hint = make_hint(record);
   std::set<std::string> server_names;
   for (const NodeId id : excluded_ids) server_names.insert(zone_.nodes.get_server_name(id));

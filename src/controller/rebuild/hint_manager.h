@@ -27,7 +27,6 @@ class HintManager {
   // For a record that only the member `member_id` has stored. Calls back with whether a second
   // server has too.
   void store_second_copy(VolumeId id, NodeId member_id, absl::AnyInvocable<void(bool)> on_done);
-  [[nodiscard]] bool can_store_hints() const;
 
  private:
   using NodeSet = std::set<NodeId>;

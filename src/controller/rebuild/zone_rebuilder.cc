@@ -109,8 +109,7 @@ void ZoneRebuilder::collect_reports() {
     zone_.nodes.get_node(id).record.set_is_unreported(true);
   }
   wait_for_reports();
-  listener_.start({.admit_node = std::bind_front(admit_node, std::ref(zone_),
-                                                 choose_unidentified_disk_policy(zone_)),
+  listener_.start({.admit_node = std::bind_front(admit_node, std::ref(zone_)),
                    .on_register = std::bind_front(&ZoneRebuilder::handle_register, this),
                    .on_message = [](NodeId, const pb::NodeToController&) {},
                    .on_closed = [](NodeId, bool) {},
@@ -148,10 +147,7 @@ void ZoneRebuilder::handle_register(Connection& connection, const pb::Register& 
 void ZoneRebuilder::merge_report(const pb::Register& registration) {
   const NodeId id(registration.description().member().node_id());
   reported_node_ids_.insert(id);
-  if (to_feature_level(registration.description().supported_feature_level()) >=
-      FeatureLevel::kLevel2) {
-    unreserved_node_ids_.insert(id);
-  }
+  unreserved_node_ids_.insert(id);
   zone_.feature_level =
       std::max(zone_.feature_level, to_feature_level(registration.feature_level()));
   counter_floor_ = std::max(counter_floor_, registration.counter_floor());
@@ -457,15 +453,14 @@ bool ZoneRebuilder::is_whole_volume_confirmed(const Volume& volume) const {
                                                             are_segments_confirmed(record)));
 }
 
-// A fence completes on one member alone only while the other one has stopped, or below feature
-// level 3. See OperationReconciler::is_fence_durable().
+// A fence completes on one member alone only while the other one has stopped. See
+// OperationReconciler::is_fence_durable().
 bool ZoneRebuilder::may_lack_fence(const Volume& volume) const {
   const NodeId primary_id(volume.record.primary_node_id());
   const NodeId mirror_id(volume.record.mirror_node_id());
   const auto has_every_fence = [&](NodeId id, NodeId peer_id) {
     return volume.holder_ids.contains(id) &&
-           (volume.holder_ids.contains(peer_id) || (zone_.feature_level >= FeatureLevel::kLevel3 &&
-                                                    !volume.restarted_holder_ids.contains(id)));
+           (volume.holder_ids.contains(peer_id) || !volume.restarted_holder_ids.contains(id));
   };
   return !has_every_fence(primary_id, mirror_id) && !has_every_fence(mirror_id, primary_id);
 }

@@ -209,7 +209,7 @@ void ClonePlanner::send_origin_requests(Origin& origin, const std::vector<Holder
     pb::OriginRequest request;
     request.set_cut_id(origin.cut_id);
     request.set_size_bytes(origin.size_bytes);
-    request.set_is_unreserved(zone_.feature_level >= FeatureLevel::kLevel3);
+    request.set_is_unreserved(true);
     // Each fetch begins with another holder.
     for (std::size_t index = 0; index < std::min(holders.size(), kMaxSourceCount); ++index) {
       const NodeId source_id = holders[(fetch_count + index) % holders.size()].node_id;
@@ -350,9 +350,7 @@ std::uint64_t ClonePlanner::estimate_staged_bytes(const Origin& origin) const {
     data_bytes = std::max(data_bytes, zone_.snapshot_usages.get_pair_usage(*source).held_bytes());
   }
   // An unreserved replica keeps only its room in the store's manifest.
-  return (zone_.feature_level >= FeatureLevel::kLevel3 ? std::min(origin.size_bytes, kMiB)
-                                                       : origin.size_bytes) +
-         std::min(origin.size_bytes, data_bytes);
+  return std::min(origin.size_bytes, kMiB) + std::min(origin.size_bytes, data_bytes);
 }
 
 std::vector<ClonePlanner::Holder> ClonePlanner::list_holders(const Origin& origin) const {

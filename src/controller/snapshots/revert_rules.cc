@@ -19,10 +19,6 @@ void start_revert_attempt(pb::VolumeRecord& volume, const pb::VolumeOperation::R
   if (volume.has_layout()) volume.mutable_snapshots()->set_volume_version(volume.version() + 1);
 }
 
-bool needs_revert_check(const ZoneState& zone, const pb::VolumeRecord& volume) {
-  return volume.has_layout() && zone.feature_level >= FeatureLevel::kLevel3;
-}
-
 pb::VolumeOperation::Revert& get_pending_revert(pb::VolumeRecord& volume) {
   return *std::ranges::find_if(*volume.mutable_operations(), &pb::VolumeOperation::has_revert)
               ->mutable_revert();
@@ -65,7 +61,7 @@ Status prepare_segmented_revert(const ZoneState& zone, pb::VolumeRecord& volume,
                       "snapshot {} is degraded: repeat the request once it has two copies",
                       change.name());
   }
-  get_pending_revert(volume).set_is_check(needs_revert_check(zone, volume));
+  get_pending_revert(volume).set_is_check(volume.has_layout());
   return {};
 }
 
@@ -122,7 +118,7 @@ bool retry_revert(const ZoneState& zone, pb::VolumeRecord& volume) {
   const pb::SnapshotPlan::Entry* entry = find_snapshot(volume, revert.snapshot_id());
   if (entry == nullptr || count_snapshot_copies(zone, volume, *entry) < 2) return false;
   revert.set_cut_id(entry->cut_id());
-  revert.set_is_check(needs_revert_check(zone, volume));
+  revert.set_is_check(volume.has_layout());
   start_revert_attempt(volume, revert);
   return true;
 }

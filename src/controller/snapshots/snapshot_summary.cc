@@ -2,14 +2,10 @@
 
 #include "controller/rebuild/rebuild_rules.h"
 #include "controller/snapshots/snapshot_rules.h"
-#include "protocol/error.h"
 #include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
-
-// A server of feature level 2 ignores a config that is larger without its labels.
-constexpr std::size_t kMaxLevel2ConfigSize = 3250;
 
 // Returns whether it has removed any of `unreported_ids`.
 bool remove_listed_ids(pb::SnapshotCatalog& catalog) {
@@ -51,27 +47,7 @@ void fill_stored_config(const ZoneState& zone, const pb::VolumeRecord& record,
                                  get_segment_index(record) == 0);
   // A later segment does not list the snapshots that precede it.
   if (!record.has_snapshots() || record.is_deleted() || get_segment_index(record) != 0) return;
-  // Such a server stores the summary as an unknown field, and returns it to a rebuild.
   *config.mutable_snapshot_summary() = summarize_snapshots(record);
-  if (zone.feature_level < FeatureLevel::kLevel3 &&
-      config.ByteSizeLong() - config.attributes().labels().ByteSizeLong() > kMaxLevel2ConfigSize) {
-    config.clear_snapshot_summary();
-  }
-}
-
-Status check_summary_is_stored(const ZoneState& zone, VolumeId id) {
-  const pb::VolumeRecord* volume = zone.volumes.find(id);
-  if (volume == nullptr || volume->is_deleted() || !volume->has_snapshots()) return {};
-  pb::VolumeConfig config;
-  fill_stored_config(zone, *volume, config);
-  if (config.has_snapshot_summary()) return {};
-  return add_reason(
-      make_error(StatusCode::kUnavailable,
-                 "the deletion of a snapshot of volume {} is recorded, and could be lost with "
-                 "etcd, because the volume's config exceeds the {} bytes that a server of feature "
-                 "level 2 stores: finish the zone's upgrade",
-                 volume->name(), kMaxLevel2ConfigSize),
-      pb::Error::OPERATION_PENDING);
 }
 
 void mark_snapshot_deleted(pb::SnapshotSummary& summary, std::uint64_t id) {

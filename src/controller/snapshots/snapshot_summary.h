@@ -10,8 +10,6 @@ pb::SnapshotSummary summarize_snapshots(const pb::VolumeRecord& volume);
 // The config that a node stores for `record`. Clients and the API get no summary.
 void fill_stored_config(const ZoneState& zone, const pb::VolumeRecord& record,
                         pb::VolumeConfig& config);
-// Fails as pending if that config omits the summary, so that no node stores a snapshot's deletion.
-Status check_summary_is_stored(const ZoneState& zone, VolumeId id);
 void mark_snapshot_deleted(pb::SnapshotSummary& summary, std::uint64_t id);
 // Removes the deleted snapshots from a catalog that may be older than `summary`, and makes it await
 // the reports of those that it lacks.

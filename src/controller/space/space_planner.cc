@@ -320,11 +320,9 @@ std::optional<SpacePlanner::Plan> SpacePlanner::select_space(PurgeSelector& sele
       demand_bytes += growth.size_bytes - growth.previous_size_bytes;
   }
   if (!trial.keep_reserve(kRecoveryReserve, demand_bytes)) return std::nullopt;
-  // A fetch may outlast the call and its plan, and an earlier placement service would ignore the
-  // disk of a reserved standby. Either could go where another pair needs the room, so purges must
-  // allow any choice.
-  if (pair_count > 1 && (std::ranges::any_of(plan, &Growth::needs_fetch) ||
-                         (replica_count > 2 && zone_.feature_level < FeatureLevel::kLevel3))) {
+  // A fetch may outlast the call and its plan, and could then go where another pair needs the room.
+  // So purges must allow any choice.
+  if (pair_count > 1 && std::ranges::any_of(plan, &Growth::needs_fetch)) {
     const std::size_t selected_count = trial.get_selected_ids().size();
     const bool needs_purges = selected_count > selector.get_selected_ids().size();
     PurgeSelector extended = trial;
@@ -459,9 +457,7 @@ Result<Callback> SpacePlanner::apply_plan(const Plan& plan, pb::VolumeRecord& vo
       volume.set_primary_node_id(primary_id);
       volume.set_mirror_node_id(mirror_id);
       if (growth.origin) *volume.mutable_origin() = *growth.origin;
-      // An earlier controller would report a success without recording it.
-      if (growth.origin && zone_.feature_level >= FeatureLevel::kLevel3)
-        volume.set_clone_state(pb::VolumeRecord::CLONE_UNFINISHED);
+      if (growth.origin) volume.set_clone_state(pb::VolumeRecord::CLONE_UNFINISHED);
     } else if (is_new) {
       pb::PlannedSegment& segment = *volume.add_planned_segments();
       segment.set_index(growth.id - volume.volume_id());

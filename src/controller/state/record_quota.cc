@@ -15,11 +15,11 @@ constexpr std::uint64_t kRevisionOverheadBytes = 128;  // The key, and etcd's ow
 constexpr std::uint64_t kCopiesPerCommit = 2;          // In its own key, and in a ChangeBatch.
 constexpr std::uint64_t kCommitsPerSnapshotChange = 3;
 
-std::uint64_t estimate_commit_bytes(const pb::VolumeRecord& volume, FeatureLevel level) {
+std::uint64_t estimate_commit_bytes(const pb::VolumeRecord& volume) {
   std::uint64_t size = volume.ByteSizeLong() + kRevisionOverheadBytes;
   if (volume.has_layout()) {
     size += (count_segments(volume.layout(), get_target_size(volume.layout())) - 1) *
-            (make_segment_source(volume, level).ByteSizeLong() + kRevisionOverheadBytes);
+            (make_segment_source(volume).ByteSizeLong() + kRevisionOverheadBytes);
   }
   return size * kCopiesPerCommit;
 }
@@ -81,16 +81,14 @@ Status RecordWriteLimiter::check_tenant(const std::string& tenant, Time now) {
 }
 
 void RecordWriteLimiter::charge_request(const pb::ControllerRequest& request,
-                                        const pb::VolumeRecord& volume, FeatureLevel level,
-                                        Time now) {
+                                        const pb::VolumeRecord& volume, Time now) {
   if (!has_quota(request.quota())) return;
   const std::uint64_t commit_count = request.has_change_snapshot() ? kCommitsPerSnapshotChange : 1;
-  add_backlog(request.tenant(), commit_count * estimate_commit_bytes(volume, level), now);
+  add_backlog(request.tenant(), commit_count * estimate_commit_bytes(volume), now);
 }
 
-void RecordWriteLimiter::charge_owner(const pb::VolumeRecord& volume, FeatureLevel level,
-                                      Time now) {
-  add_backlog(volume.tenant(), estimate_commit_bytes(volume, level), now);
+void RecordWriteLimiter::charge_owner(const pb::VolumeRecord& volume, Time now) {
+  add_backlog(volume.tenant(), estimate_commit_bytes(volume), now);
 }
 
 // Of each backlog. There must be one.

@@ -8,7 +8,6 @@
 #include "common/status.h"
 #include "controller/state/volume_table.h"
 #include "protocol/admin.pb.h"
-#include "protocol/feature_level.h"
 
 // What a tenant's records may cost the zone, which its quota of volumes and bytes does not bound.
 // A token without a quota has no such limit. See "Limits of a tenant" in docs/controller.md.
@@ -38,9 +37,9 @@ class RecordWriteLimiter {
   [[nodiscard]] Status check_tenant(const std::string& tenant, Time now);
   // For the commit of `volume`, and of the records of its segments.
   void charge_request(const pb::ControllerRequest& request, const pb::VolumeRecord& volume,
-                      FeatureLevel level, Time now);
+                      Time now);
   // For a commit that an agent asks for. Its call has no token, so the volume's tenant pays.
-  void charge_owner(const pb::VolumeRecord& volume, FeatureLevel level, Time now);
+  void charge_owner(const pb::VolumeRecord& volume, Time now);
 
  private:
   [[nodiscard]] double get_drain_rate() const;

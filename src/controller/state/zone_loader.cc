@@ -52,6 +52,7 @@ Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
   if (entry.key == kFormatKey) {
     zone_.format_revision = entry.mod_revision;
     BULKHEAD_ASSIGN_OR_RETURN(level, parse_format(entry.value));
+    BULKHEAD_RETURN_IF_ERROR(check_zone_level(level));
     zone_.feature_level = zone_.required_feature_level = level;
   }
   if (entry.key == kRebuildKey) load_rebuild_scope(entry.value);

@@ -38,9 +38,7 @@ struct ZoneState {
     const NodeState* node = nodes.find(id);
     if (node == nullptr) return false;
     const pb::NodeRecord& record = node->record;
-    // A server of an earlier level rejoins its peers on a timeout.
-    return record.is_replaced() || (feature_level >= FeatureLevel::kLevel3 &&
-                                    !record.is_unreported() && record.exited_incarnation() != 0 &&
+    return record.is_replaced() || (!record.is_unreported() && record.exited_incarnation() != 0 &&
                                     record.exited_incarnation() == record.issued_incarnation());
   }
 

@@ -147,11 +147,6 @@ void add_kept_copies(const ZoneState& zone, VolumeId id, pb::Volume& volume) {
 
 Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
                        pb::VolumeRecord& record) {
-  if (zone.feature_level < FeatureLevel::kLevel2) {
-    return absl::FailedPreconditionError(
-        "a promotion needs feature level 2: upgrade the zone's programs, and force the removal of "
-        "lost servers that ran an earlier release");
-  }
   const std::uint64_t index = selector.segment_index();
   const VolumeId id(record.volume_id() + index);
   const bool has_segment = index < (record.has_layout() ? count_segments(record.layout()) : 1);
@@ -206,8 +201,7 @@ Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::Volume
       record != nullptr && !record->is_deleted() &&
       describe_pair(zone, *record, ClientRole::kNone).health() == pb::Volume::UNAVAILABLE;
   // Beside a usable peer, such a member rejoins or becomes stale. Only a stale one obeys.
-  if (holder->kept_copies.at(id).reason() == pb::KeptCopy::UNTRUSTED_MEMBER &&
-      (is_unavailable || zone.feature_level < FeatureLevel::kLevel3)) {
+  if (holder->kept_copies.at(id).reason() == pb::KeptCopy::UNTRUSTED_MEMBER && is_unavailable) {
     return make_error(StatusCode::kFailedPrecondition,
                       "server {} is a member of volume {}: wait until a copy has replaced it",
                       selector.server_name(), format_volume_id(id));

@@ -105,7 +105,7 @@ void SegmentReconciler::reconcile_volume(VolumeId id) {
 
 void SegmentReconciler::propagate_record(const pb::VolumeRecord& volume) {
   const VolumeId id(volume.volume_id());
-  const pb::VolumeRecord source = make_segment_source(volume, zone_.feature_level);
+  const pb::VolumeRecord source = make_segment_source(volume);
   for (const pb::VolumeRecord* segment : zone_.volumes.list_segments(id)) {
     if (segment->is_unconfirmed() || is_up_to_date(*segment, volume)) continue;
     if (!configs_.is_changing(VolumeId(segment->volume_id()))) {

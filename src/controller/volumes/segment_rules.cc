@@ -84,15 +84,13 @@ pb::VolumeRecord update_segment(const pb::VolumeRecord& segment, const pb::Volum
   return record;
 }
 
-pb::VolumeRecord make_segment_source(pb::VolumeRecord volume, FeatureLevel level) {
+pb::VolumeRecord make_segment_source(pb::VolumeRecord volume) {
   auto& plans = *volume.mutable_planned_segments();
   plans.erase(
       std::remove_if(plans.begin(), plans.end(), std::not_fn(&pb::PlannedSegment::is_promotion)),
       plans.end());
   volume.clear_applied_requests();
-  // An earlier controller would rebuild the volume's labels from a segment without them.
-  if (level >= FeatureLevel::kLevel3 && volume.attributes().has_labels())
-    volume.mutable_attributes()->clear_labels();
+  if (volume.attributes().has_labels()) volume.mutable_attributes()->clear_labels();
   return volume;
 }
 

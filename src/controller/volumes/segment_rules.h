@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "controller/state/volume_table.h"
-#include "protocol/feature_level.h"
 #include "protocol/segment_layout.h"
 
 // How the records of a volume's pairs relate. The `volume` record is that of segment 0, and the
@@ -20,7 +19,7 @@ bool is_propagated(const VolumeTable& table, const pb::VolumeRecord& volume);
 pb::VolumeRecord update_segment(const pb::VolumeRecord& segment, const pb::VolumeRecord& source);
 // `volume` without the large fields that its later segments do not take. A copy of a field that is
 // then overwritten would keep its memory.
-pb::VolumeRecord make_segment_source(pb::VolumeRecord volume, FeatureLevel level);
+pb::VolumeRecord make_segment_source(pb::VolumeRecord volume);
 pb::VolumeRecord make_segment(const pb::VolumeRecord& volume, const pb::PlannedSegment& plan);
 // Gives the segment the size and the resize operation that its layout calls for.
 void apply_layout(pb::VolumeRecord& segment);
@@ -34,12 +33,5 @@ bool has_pending_operation(const VolumeTable& table, const pb::VolumeRecord& vol
 // Null if the volume has no unconfirmed record.
 const pb::VolumeRecord* find_unconfirmed_pair(const VolumeTable& table,
                                               const pb::VolumeRecord& volume);
-
-// Only the live first pair of a volume needs its labels. For a record or a config.
-template <typename Pair>
-void remove_unneeded_labels(Pair& pair) {
-  if (pair.attributes().has_labels() && (pair.is_deleted() || get_segment_index(pair) != 0))
-    pair.mutable_attributes()->clear_labels();
-}
 
 }  // namespace bulkhead

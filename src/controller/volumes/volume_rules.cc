@@ -121,11 +121,6 @@ Status apply_attach(pb::VolumeRecord& record, const pb::AttachVolume& attach,
   BULKHEAD_RETURN_IF_ERROR(check_label("host", attach.host()));
   BULKHEAD_RETURN_IF_ERROR(check_no_revert(record));
   BULKHEAD_RETURN_IF_ERROR(check_not_partly_reverted(record));
-  if (record.has_layout() && !attach.supports_segments()) {
-    return make_error(StatusCode::kUnimplemented,
-                      "volume {} has segments, which this API instance does not know: upgrade it",
-                      record.name());
-  }
   if (!attach.agent_id().empty()) {
     BULKHEAD_RETURN_IF_ERROR(check_label("agent_id", attach.agent_id(), kMaxAgentIdSize));
   }
@@ -532,7 +527,8 @@ Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& curr
     return std::nullopt;
   }
   // A delete by id needs no key to be repeatable.
-  if (current.is_deleted() || (is_soft_deleted(current) && is_restorable_deletion(request))) {
+  if (current.is_deleted() ||
+      (is_soft_deleted(current) && request.delete_volume().is_restorable())) {
     return std::nullopt;
   }
   if (request.revision() != 0 && request.revision() != compute_revision(current)) {
@@ -629,14 +625,6 @@ std::uint64_t compute_revision(const pb::VolumeRecord& record) {
 std::string get_agent_id(const pb::VolumeRecord& record) {
   const pb::Attachment& attachment = record.attachment();
   return attachment.number() == record.attachment_number() ? attachment.agent_id() : "";
-}
-
-bool is_restorable_deletion(const pb::ControllerRequest& request) {
-  // An API of version 0.2.0 has no purge and cannot set `is_restorable`. Only that version sends a
-  // quota without `limit_ceilings`.
-  const bool can_request_purge = !request.has_quota() || request.quota().has_limit_ceilings();
-  return request.has_delete_volume() &&
-         (request.delete_volume().is_restorable() || !can_request_purge);
 }
 
 bool has_applied_request(const pb::VolumeRecord& record, std::uint64_t fingerprint) {

@@ -54,8 +54,6 @@ void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase ki
 std::uint64_t compute_revision(const pb::VolumeRecord& record);
 // Empty if the volume is detached, or was attached without an agent id.
 std::string get_agent_id(const pb::VolumeRecord& record);
-// Whether `request` is a delete that does not ask for a purge.
-bool is_restorable_deletion(const pb::ControllerRequest& request);
 // Only the limits of an update, under a derived idempotency key. A repetition of `request` then
 // tries the rest again, and does not apply the limits twice.
 pb::ControllerRequest make_limits_request(pb::ControllerRequest request);

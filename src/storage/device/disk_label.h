@@ -35,7 +35,7 @@ struct DiskLabel {
   std::uint64_t region_size = 0;
   // The node in each shard's region. An id never depends on the shard's index or on other disks.
   std::vector<NodeId> node_ids;
-  // An operator has forced `zone`, so it replaces the one that the shards have stored.
+  // An operator has forced `zone`, so it replaces the one, if any, that the shards have stored.
   bool is_zone_forced = false;
 
   [[nodiscard]] std::vector<ByteRange> list_regions() const;

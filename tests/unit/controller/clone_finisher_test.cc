@@ -153,21 +153,6 @@ TEST_F(CloneFinisherTest, FailedCloneIsExpectedToRemainIfAMemberHasRestartedToo)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kNotFound), "NOT_FOUND");
 }
 
-// A known issue.
-TEST_F(CloneFinisherTest, FailedCloneIsExpectedToRemainAtLevel2) {
-  std::vector<Etcd::Entry> entries = read_all_keys();
-  std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("2");
-  for (FakeNode& node : nodes_) node.feature_level = 2;
-  roll_back_etcd(entries);
-  world_.run_for(10s);
-  start_clone(10s);
-  make_replicas_unusable();
-  ASSERT_FALSE(wait_for_reply(reply_).ok());
-  const StatusCode code = find_clone();
-  ASSERT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kNotFound));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kNotFound), "NOT_FOUND");
-}
-
 TEST_F(CloneFinisherTest, CreatedCloneIsKeptWhenItsReplicasBecomeUnusable) {
   start_clone(10s);
   finish_clone();

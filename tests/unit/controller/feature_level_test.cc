@@ -1,25 +1,23 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include "controller/snapshots/snapshot_summary.h"
 #include "controller/state/etcd_keys.h"
-#include "protocol/error.h"
 #include "tests/unit/controller/snapshot_zone.h"
 
 namespace bulkhead {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
 class FeatureLevelTest : public ZoneTest {
  protected:
-  // Leaves a zone of level 1, whose controllers and nodes support the newest level.
-  std::vector<Etcd::Entry> start_at_level_1() {
+  // Leaves a zone of `level`, whose controllers and nodes support the newest level.
+  std::vector<Etcd::Entry> start_at_level(std::uint32_t level) {
     std::vector<Etcd::Entry> entries = read_all_keys();
-    std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("1");
-    for (FakeNode& node : nodes_) node.feature_level = 1;
+    std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::to_string(level);
+    for (FakeNode& node : nodes_) node.feature_level = level;
     roll_back_etcd(entries);
     world_.run_for(10s);
     return entries;
@@ -43,22 +41,22 @@ class FeatureLevelTest : public ZoneTest {
 TEST_F(FeatureLevelTest, NewZoneStartsAtTheNewestLevelAndRefusesAnOlderServer) {
   EXPECT_EQ(get_zone_status().feature_level(), to_number(kNewestFeatureLevel));
   EXPECT_EQ(get_node(NodeId(1)).feature_level, to_number(kNewestFeatureLevel));
-  set_supported_level(NodeId(1), 0);
+  set_supported_level(NodeId(1), 3);
   world_.run_for(3s);
   EXPECT_FALSE(get_node(NodeId(1)).has_lease());
   EXPECT_THAT(get_zone_status().notices(), ElementsAre(HasSubstr("server-1 is refused")));
 }
 
 TEST_F(FeatureLevelTest, RisesOnlyWhenEveryProgramSupportsIt) {
-  start_at_level_1();
+  start_at_level(3);
   const auto expect_blocker = [this](const char* blocker) {
     world_.run_for(10s);
-    EXPECT_EQ(get_zone_status().feature_level(), 1);
+    EXPECT_EQ(get_zone_status().feature_level(), 3);
     EXPECT_THAT(get_zone_status().notices(), ElementsAre(HasSubstr(blocker)));
   };
   expect_blocker("a placement service");
 
-  set_supported_level(NodeId(3), 0);
+  set_supported_level(NodeId(3), 3);
   world_.run_for(1s);
   start_placement();
   expect_blocker("server-3");
@@ -81,123 +79,49 @@ TEST_F(FeatureLevelTest, RisesOnlyWhenEveryProgramSupportsIt) {
   EXPECT_EQ(get_node(NodeId(1)).mark.incarnation(), incarnation);
 }
 
-TEST_F(FeatureLevelTest, ChangeWaitsForBothMembersWhileServersStoreNoHints) {
-  start_at_level_1();
-  create_volume("v");
-  for (const char* request : {"idempotency_key: 'a' volume {name: 'v'} attach_volume {host: 'h'}",
-                              "idempotency_key: 'b' volume {name: 'v'} detach_volume {host: 'h'}",
-                              "idempotency_key: 'c' volume {name: 'v'} delete_volume {}"}) {
-    get_node(NodeId(2)).process.pause();
-    EXPECT_EQ(get_reason(call(request).status()), pb::Error::OPERATION_PENDING) << request;
-    get_node(NodeId(2)).process.resume();
+TEST_F(FeatureLevelTest, ServerFromBeforeTheOldestLevelIsToldBothRoutes) {
+  start_at_level(3);
+  for (const std::uint32_t level : {0, 2}) {
+    get_node(NodeId(1)).refusal.clear();
+    set_supported_level(NodeId(1), level);
     world_.run_for(5s);
-    EXPECT_EQ(call(request).status(), Status()) << request;
+    EXPECT_FALSE(get_node(NodeId(1)).has_lease());
+    EXPECT_THAT(get_node(NodeId(1)).refusal, AllOf(HasSubstr("0.4.0"), HasSubstr("etcd migrate")));
   }
 }
 
-TEST_F(SnapshotZoneTest, DeletionOfASnapshotOutlivesEtcdAtLevel2) {
-  get_node(NodeId(4)).description.set_supported_feature_level(2);
-  std::vector<Etcd::Entry> entries = read_all_keys();
-  std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("2");
-  for (FakeNode& node : nodes_) node.feature_level = 2;
-  roll_back_etcd(entries);
-  world_.run_for(10s);
+TEST_F(FeatureLevelTest, NoControllerServesOrRaisesAZoneBelowTheOldestLevel) {
+  start_placement();
+  start_at_level(2);
+  world_.run_for(20s);
+  for (const auto& each : controllers_) EXPECT_FALSE(each.controller.is_serving());
+  EXPECT_EQ(etcd_.read_range({kFormatKey})->entries.at(0).value, "2");
+}
+
+TEST_F(FeatureLevelTest, ApiThatCannotAskForAPurgeIsRefused) {
+  create_volume("v");
+  pb::ControllerRequest request;
+  request.set_tenant("alice");
+  request.mutable_quota();
+  request.mutable_volume()->set_name("v");
+  request.mutable_delete_volume();
+  EXPECT_THAT(get_message(wait_for_reply(start_call(request)).status()), HasSubstr("etcd migrate"));
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
+}
+
+TEST_F(SnapshotZoneTest, RegistrationAddsTheSummaryToAConfigThatAnOldReleaseStored) {
   const VolumeId id = create_volume("v");
   for (const std::uint64_t node_id : {1, 2}) hold_snapshot(node_id, id);
   world_.run_for(1s);
-  const std::vector<Etcd::Entry> backup = read_all_keys();
-  ASSERT_EQ(get_code("volume {name: 'v'} change_snapshot {action: DELETE name: 's'}"),
-            StatusCode::kOk);
-  reports_.clear();
-  lose_etcd(backup);
-  ASSERT_EQ(get_zone_status().feature_level(), 2);
-  EXPECT_TRUE(get_record(id).snapshots().entries().empty());
-}
-
-class SummaryUpgradeTest : public SnapshotZoneTest {
- protected:
-  // Leaves a zone of level 2, whose volume has had a snapshot.
-  void SetUp() override {
-    std::vector<Etcd::Entry> entries = read_all_keys();
-    std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("2");
-    for (FakeNode& node : nodes_) node.feature_level = 2;
-    roll_back_etcd(entries);
-    world_.run_for(10s);
-    id_ = create_volume("v");
-    for (const std::uint64_t node_id : {1, 2}) hold_snapshot(node_id, id_);
-    world_.run_for(1s);
-    reports_.clear();  // A report may be answered with the config.
-    world_.run_for(5s);
-    ASSERT_TRUE(get_member_config().has_snapshot_summary());
-  }
-  pb::VolumeConfig& get_member_config() { return get_node(NodeId(1)).configs.at(id_); }
-
-  VolumeId id_;
-};
-
-TEST_F(SummaryUpgradeTest, RegistrationAddsTheSummaryToAnUnchangedConfig) {
-  get_member_config().clear_snapshot_summary();
-  get_node(NodeId(1)).reconnect();
+  reports_.clear();  // A report may be answered with the config.
+  world_.run_for(5s);
+  FakeNode& node = get_node(NodeId(1));
+  node.configs.at(id).clear_snapshot_summary();
+  node.feature_level = 2;
+  node.reconnect();
   world_.run_for(1s);
-  ASSERT_EQ(get_node(NodeId(1)).last_registered.configs_size(), 1);
-  EXPECT_TRUE(get_node(NodeId(1)).last_registered.configs(0).has_snapshot_summary());
-}
-
-TEST_F(SummaryUpgradeTest, RiseOfTheLevelAddsTheSummaryToAnUnchangedConfig) {
-  get_member_config().clear_snapshot_summary();
-  sim::Process placement(world_, {Role::kPlacement, "a", "p"});
-  sim::SimEtcd placement_etcd(placement, etcd_);
-  const FeatureLevelMonitor monitor(
-      placement, placement_etcd, std::string(kPlacementSupportPrefix) + "p", [](FeatureLevel) {});
-  world_.run_for(10s);
-  ASSERT_EQ(get_node(NodeId(1)).feature_level, 3);
-  EXPECT_TRUE(get_member_config().has_snapshot_summary());
-}
-
-TEST_F(SummaryUpgradeTest, DeletionIsPendingUntilTheConfigCanHoldTheSummary) {
-  constexpr char kDelete[] =
-      "idempotency_key: 'k' volume {name: 'v'} change_snapshot {action: DELETE name: 's'}";
-  const std::vector<Etcd::Entry> backup = read_all_keys();
-  ZoneState& zone = const_cast<ZoneState&>(get_leader().controller.get_term()->get_zone());
-  zone.nodes.get_node(NodeId(2)).record.mutable_description()->mutable_member()->set_address(
-      std::string(3200, 'x'));
-  const Status status = call(kDelete).status();
-  EXPECT_EQ(get_reason(status), pb::Error::OPERATION_PENDING);
-  EXPECT_THAT(get_message(status), HasSubstr("finish the zone's upgrade"));
-
-  sim::Process placement(world_, {Role::kPlacement, "a", "p"});
-  sim::SimEtcd placement_etcd(placement, etcd_);
-  const FeatureLevelMonitor monitor(
-      placement, placement_etcd, std::string(kPlacementSupportPrefix) + "p", [](FeatureLevel) {});
-  world_.run_for(10s);
-  ASSERT_EQ(get_code(kDelete), StatusCode::kOk);
-  lose_etcd(backup);
-  EXPECT_TRUE(get_record(id_).snapshots().entries().empty());
-}
-
-// A known issue: a config that grows after a deletion has succeeded.
-TEST_F(SummaryUpgradeTest, LargeConfigIsExpectedToLackTheSummaryAtLevel2) {
-  pb::VolumeRecord record = get_record(id_);
-  for (std::uint64_t index = 0; index < 400; ++index)
-    record.mutable_snapshots()->add_deleted_ids((std::uint64_t{1} << 60) + index);
-  pb::VolumeConfig config;
-  fill_stored_config(get_leader().controller.get_term()->get_zone(), record, config);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(config.has_snapshot_summary()), "has_snapshot_summary");
-}
-
-// A known issue: a controller of 0.3.0 sends these configs without a summary.
-TEST_F(SummaryUpgradeTest, DeletionUnderAnEarlierControllerIsExpectedToBeUndone) {
-  const std::vector<Etcd::Entry> backup = read_all_keys();
-  ASSERT_EQ(get_code("volume {name: 'v'} change_snapshot {action: DELETE name: 's'}"),
-            StatusCode::kOk);
-  world_.run_for(1s);
-  for (FakeNode& node : nodes_) {
-    for (auto& [id, config] : node.configs) config.clear_snapshot_summary();
-    for (auto& [id, hint] : node.hints) hint.clear_snapshot_summary();
-  }
-  lose_etcd(backup);
-  const bool is_listed = !get_record(id_).snapshots().entries().empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed), "is_listed");
+  ASSERT_EQ(node.last_registered.configs_size(), 1);
+  EXPECT_TRUE(node.last_registered.configs(0).has_snapshot_summary());
 }
 
 class SegmentLayoutTest : public FeatureLevelTest {
@@ -235,25 +159,22 @@ TEST_F(SegmentLayoutTest, CreateThatFitsOneLayoutSucceeds) {
   EXPECT_EQ(create_after_purge(), StatusCode::kOk);
 }
 
-// A known issue.
-TEST_F(SegmentLayoutTest, CreateThatFitsOneLayoutIsExpectedToBeRefusedAtLevel2) {
-  std::vector<Etcd::Entry> entries = read_all_keys();
-  std::ranges::find(entries, kFormatKey, &Etcd::Entry::key)->value = std::string("2");
-  for (FakeNode& node : nodes_) node.feature_level = 2;
-  roll_back_etcd(entries);
-  world_.run_for(10s);
-  const StatusCode code = create_after_purge();
-  ASSERT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kResourceExhausted));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "RESOURCE_EXHAUSTED");
-}
-
-TEST_F(FeatureLevelTest, OnlyAPairThatIsCreatedAtLevel3HasAMinimumWitnessNumber) {
+TEST_F(FeatureLevelTest, OnlyANewPairHasAMinimumWitnessNumber) {
   const auto get_number = [&](VolumeId id) {
     return get_leader().controller.get_term()->get_zone().volumes.find(id)->min_witness_number();
   };
-  start_at_level_1();
+  // As a release before 0.4.0 has stored it.
   const VolumeId old_id = create_volume("old");
-  start_placement();
+  std::vector<Etcd::Entry> entries = read_all_keys();
+  std::string& value = std::ranges::find(entries, get_volume_key(old_id), &Etcd::Entry::key)->value;
+  pb::VolumeRecord record;
+  ASSERT_TRUE(record.ParseFromString(value));
+  record.clear_min_witness_number();
+  value = record.SerializeAsString();
+  for (FakeNode& node : nodes_) {
+    if (node.configs.contains(old_id)) node.configs.at(old_id).clear_min_witness_number();
+  }
+  roll_back_etcd(entries);
   world_.run_for(10s);
   call_for_volume("volume {name: 'old'} attach_volume {host: 'h'}");
   EXPECT_EQ(get_number(old_id), 0);
@@ -263,16 +184,8 @@ TEST_F(FeatureLevelTest, OnlyAPairThatIsCreatedAtLevel3HasAMinimumWitnessNumber)
     EXPECT_EQ(get_number(VolumeId(volume.config().volume_id() + index)), 1);
 }
 
-TEST_F(FeatureLevelTest, RebuildWithoutReportsAsksForARetryAndNotForAnUpgrade) {
-  for (FakeNode& node : nodes_) node.process.pause();
-  roll_back_etcd({{kFormatKey, "1"}, {kRebuildKey, ""}});
-  world_.run_for(30s);
-  EXPECT_EQ(get_code("create_volume {name: 's' size_bytes: 1048576 segment_size_bytes: 1048576}"),
-            StatusCode::kUnavailable);
-}
-
 TEST_F(FeatureLevelTest, RestoreOfAnOlderBackupDoesNotLowerIt) {
-  const std::vector<Etcd::Entry> backup = start_at_level_1();
+  const std::vector<Etcd::Entry> backup = start_at_level(3);
   start_placement();
   world_.run_for(10s);
   placement_monitor_.reset();

@@ -53,15 +53,6 @@ TEST_F(LargeMessageTest, ZoneIsRebuiltFromTheNodesReports) {
   EXPECT_EQ(get_zone_status().healthy_count(), kVolumeCount);
 }
 
-// A known issue: servers of releases up to 0.3.0 send no fragments.
-TEST_F(LargeMessageTest, RebuildIsExpectedToLackTheVolumesOfServersWithoutFragments) {
-  for (FakeNode& node : nodes_) node.supports_fragments = false;
-  lose_etcd();
-  const auto& volumes = get_leader().controller.get_term()->get_zone().volumes;
-  const bool is_listed = volumes.find(get_node(NodeId(1)).configs.begin()->first) != nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed), "is_listed");
-}
-
 TEST_F(LargeMessageTest, LargeUpdateArrivesInParts) {
   FakeNode& node = get_node(NodeId(2));
   pb::NodeToController message;

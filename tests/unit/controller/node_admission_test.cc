@@ -52,17 +52,22 @@ TEST_F(NodeAdmissionTest, DiskOfAnotherZoneIsRefusedAlsoAfterALossOfEtcd) {
   EXPECT_EQ(get_volume("v").health(), pb::Volume::HEALTHY);
 }
 
-TEST_F(NodeAdmissionTest, DiskWithoutAnIdentityJoinsOnlyByAnOperatorsRebuild) {
-  const FakeNode& node = add_foreign_node();
+TEST_F(NodeAdmissionTest, DiskWithoutAnIdentityJoinsOnlyOnceItIsLabeled) {
+  FakeNode& node = add_foreign_node();
   world_.run_for(15s);
-  EXPECT_THAT(node.refusal, HasSubstr("rebuild start"));
+  EXPECT_THAT(node.refusal, HasSubstr("disk relabel"));
   std::vector<Etcd::Entry> backup = read_all_keys();
   backup.push_back({kRebuildKey, ""});
-  roll_back_etcd(backup);
+  for (const std::vector<Etcd::Entry>& entries : {backup, {}}) {
+    roll_back_etcd(entries);
+    world_.run_for(15s);
+    EXPECT_FALSE(has_foreign_volume());
+  }
+  EXPECT_EQ(get_code("is_operator: true control_rebuild {action: START}"), StatusCode::kOk);
   world_.run_for(15s);
   EXPECT_FALSE(has_foreign_volume());
 
-  EXPECT_EQ(get_code("is_operator: true control_rebuild {action: START}"), StatusCode::kOk);
+  node.zone_identity = get_node(NodeId(1)).zone_identity;
   world_.run_for(15s);
   EXPECT_TRUE(has_foreign_volume());
 }

@@ -119,7 +119,7 @@ class RecordWriteLimiterTest : public testing::Test {
     BULKHEAD_RETURN_IF_ERROR(limiter_.check_request(request, now_));
     pb::VolumeRecord record;
     record.set_name(std::string(size_bytes / 2, 'x'));  // A commit writes it twice.
-    limiter_.charge_request(request, record, kNewestFeatureLevel, now_);
+    limiter_.charge_request(request, record, now_);
     admitted_bytes_ += size_bytes;
     return {};
   }

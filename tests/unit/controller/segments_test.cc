@@ -146,7 +146,6 @@ TEST_F(SegmentsTest, ReservedStandbyCountsTwiceAgainstTheQuota) {
 
 TEST_F(SegmentsTest, AttachReturnsEverySegmentWithOneSecret) {
   create_segments(3 * kMiB);
-  EXPECT_EQ(get_code("volume {name: 'v'} attach_volume {host: 'h'}"), StatusCode::kUnimplemented);
   const pb::Volume volume = call_for_volume(kAttachSegments);
   ASSERT_EQ(volume.segments_size(), 3);
   for (const pb::Volume::Segment& segment : volume.segments()) {

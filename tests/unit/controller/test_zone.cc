@@ -61,7 +61,7 @@ void FakeNode::send_registration(bool includes_configs) {
     registration.add_versions(config.version());
     if (includes_configs) *registration.add_configs() = config;
   }
-  if (supports_fragments || message.ByteSizeLong() <= kMaxMessageSize) link_.send(message);
+  link_.send(message);
   link_.expect_frame();
 }
 
@@ -321,6 +321,11 @@ ZoneTest::PendingReply ZoneTest::start_call(const std::string& text, Duration ti
   pb::ControllerRequest request;
   EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request)) << text;
   if (request.tenant().empty()) request.set_tenant("alice");
+  if (request.has_quota()) request.mutable_quota()->mutable_limit_ceilings();  // As the API does.
+  return start_call(std::move(request), timeout);
+}
+
+ZoneTest::PendingReply ZoneTest::start_call(pb::ControllerRequest request, Duration timeout) {
   auto pending = std::make_shared<PendingReply::element_type>();
   client_.call(std::move(request), timeout,
                [pending](Result<pb::ControllerReply> reply) { *pending = std::move(reply); });

@@ -52,7 +52,6 @@ class FakeNode {
   bool is_stopped = false;
   bool keeps_set_aside_copy = false;  // After a promotion.
   bool is_behind_proxy = false;
-  bool supports_fragments = true;  // Without them, a registration above one frame is not sent.
 
  private:
   void send_registration(bool includes_configs);
@@ -118,6 +117,8 @@ class ZoneTest : public testing::Test {
 
   // `text` is a ControllerRequest in text format. The tenant is "alice" unless it names another.
   PendingReply start_call(const std::string& text, Duration timeout = std::chrono::seconds(10));
+  PendingReply start_call(pb::ControllerRequest request,
+                          Duration timeout = std::chrono::seconds(10));
   Result<pb::ControllerReply> wait_for_reply(const PendingReply& reply);
   Result<pb::ControllerReply> call(const std::string& text) {
     return wait_for_reply(start_call(text));

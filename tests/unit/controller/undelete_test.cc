@@ -143,17 +143,5 @@ TEST_F(UndeleteTest, CreateWaitsForReservationsAndPurgesOnlyForAReportedShortage
   EXPECT_FALSE(get_node(NodeId(1)).configs.contains(id));
 }
 
-TEST_F(UndeleteTest, DeleteThroughAnApiWithoutPurgeIsRestorable) {
-  const VolumeId id = create_volume("v");
-  const std::string first_release_delete =
-      fmt::format("volume {{volume_id: {}}} quota {{}} delete_volume {{}}", id);
-  call_for_volume(first_release_delete);
-  call_for_volume(first_release_delete);
-  EXPECT_EQ(get_code(kUndelete), StatusCode::kOk);
-
-  call_for_volume("volume {name: 'w'} quota {limit_ceilings {}} delete_volume {}");
-  EXPECT_EQ(get_code("volume {name: 'w'} undelete_volume {}"), StatusCode::kNotFound);
-}
-
 }  // namespace
 }  // namespace bulkhead

@@ -78,13 +78,20 @@ TEST_F(LeaderElectionTest, LeaderBelowTheFeatureLevelIsReplacedWhileItRenews) {
   };
   renew_for(5s);
   EXPECT_FALSE(standby_->election.is_leader());
-  standby_->election.set_feature_level(FeatureLevel::kLevel2);
+  standby_->election.set_feature_level(kOldestFeatureLevel);
   renew_for(1s);
   EXPECT_TRUE(standby_->election.is_leader());
 }
 
 TEST_F(LeaderElectionTest, ProgramBelowTheFeatureLevelDoesNotCampaign) {
   standby_->election.set_feature_level(to_feature_level(to_number(kNewestFeatureLevel) + 1));
+  leader_.process.crash();
+  world_.run_for(10s);
+  EXPECT_EQ(standby_->term_count, 0);
+}
+
+TEST_F(LeaderElectionTest, NobodyCampaignsInAZoneBelowTheOldestLevel) {
+  standby_->election.set_feature_level(FeatureLevel::kLevel2);
   leader_.process.crash();
   world_.run_for(10s);
   EXPECT_EQ(standby_->term_count, 0);

@@ -20,7 +20,7 @@ class BadBlockTest : public testing::Test, public ScriptedZone {
   static constexpr ByteRange kSecondBlock{kBlockSize, kBlockSize};
   static constexpr std::uint64_t kBlockCount = kVolumeSize / kBlockSize;
 
-  explicit BadBlockTest(FeatureLevel feature_level = FeatureLevel::kLevel1)
+  explicit BadBlockTest(FeatureLevel feature_level = kNewestFeatureLevel)
       : ScriptedZone({.feature_level = feature_level}) {}
 
   void TearDown() override { set_injected_bugs(""); }
@@ -114,7 +114,6 @@ TEST_F(InheritedBadBlockTest, FormerMemberIsKeptWhileAMemberWithMarksIsAway) {
 
 class SetAsideBlockTest : public BadBlockTest {
  protected:
-  SetAsideBlockTest() : BadBlockTest(FeatureLevel::kLevel3) {}
 };
 
 TEST_F(SetAsideBlockTest, ReportsNoLaterWrites) {
@@ -145,56 +144,6 @@ TEST_F(SetAsideBlockTest, ReportsNoLaterWrites) {
   ASSERT_TRUE(
       world.run_until([&] { return replicas.get_space().compute_reserved_bytes() == 0; }, 60s));
   EXPECT_EQ(replicas.get_purged_copy_count(), 0);
-}
-
-// Node 1 has repaired node 0, and is the target of its copy while node 2 is away unrepaired.
-class SilentUnrepairedMemberTest : public InheritedBadBlockTest {
- protected:
-  void SetUp() override {
-    InheritedBadBlockTest::SetUp();
-    kill_server(2);
-    start_server(1);
-    ASSERT_TRUE(world.run_until([&] { return find_replica(0)->get_bad_block_count() == 0; }, 30s));
-    kill_server(1);
-    start_server(1);
-    grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
-    world.run_for(20min);
-    ASSERT_TRUE(find_replica(1)->is_former_member());
-  }
-};
-
-TEST_F(SilentUnrepairedMemberTest, FormerMemberRepairsItAfterTheLossOfTheSource) {
-  kill_server(0);
-  start_server(2);
-  world.run_for(60s);
-  EXPECT_EQ(find_replica(2)->get_bad_block_count(), 0);
-}
-
-TEST_F(SilentUnrepairedMemberTest, DiscardOfTheFormerMemberAdmitsTheCopy) {
-  servers[1].shard->get_node()->get_replicas().discard_kept_copy(find_replica(1)->get_id());
-  EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
-}
-
-TEST_F(BadBlockTest, FormerMemberWaitsForASilentMemberWhoseMarkAnUncommittedWriteHides) {
-  write_cold_blocks(kFirstBlock, 'a');
-  kill_server(1);
-  corrupt_blocks(0, 'a');
-  config.set_retained_node_id(servers[1].member.node_id());
-  remirror_to(2);
-  ASSERT_TRUE(write_value(volume_, kSecondBlock, 'b'));
-  servers[2].medium->get_options().is_hung = true;
-  start_write(volume_, kFirstBlock, 'c');
-  world.run_for(50ms);
-  kill_server(2);
-  ASSERT_EQ(find_replica(0)->get_bad_block_count(), 0);
-  start_server(1);
-  world.run_for(2s);
-  ASSERT_TRUE(find_replica(1)->is_former_member());
-  config.clear_retained_node_id();
-  commit_epoch(0, 2, {0});
-  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
-  world.run_for(20min);
-  EXPECT_TRUE(find_replica(1)->is_former_member());
 }
 
 TEST_F(InheritedBadBlockTest, ReadWaitsForTheFormerMemberAndKeepsALaterWrite) {
@@ -486,6 +435,9 @@ TEST_F(NeighborOfBadBlockTest, FormerMemberIsExpectedToBeIgnoredForABlockWithout
 // A restarted source lists the whole chunk of the first block, which a standby holds intact.
 class IntactStandbyBlockTest : public BadBlockTest {
  protected:
+  // From level 4, a repair asks the standby before any copy does.
+  IntactStandbyBlockTest() : BadBlockTest(FeatureLevel::kLevel3) {}
+
   void SetUp() override {
     write_cold_blocks(kFirstBlock, 'b');
     ASSERT_TRUE(wait_for_standby());

@@ -56,7 +56,6 @@ class DepartedWriterTest : public testing::Test, public ScriptedZone {
 };
 
 TEST_F(DepartedWriterTest, RestartedClientWaitsForItsPredecessorsWrite) {
-  enable_writer_witness();
   strand_write_on_primary();
   EXPECT_EQ(read_value(*writer_, kBlock), 'a') << "this client still waits for the write";
   writer_.reset();

@@ -132,8 +132,6 @@ TEST_F(FormerMemberTest, LastCopyIsPromotedAndTheOldMembersDataIsKept) {
   expect_kept(2, Disposal::kKeepOtherHistory);
   EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
   EXPECT_EQ(read_value(successor, kWrittenBlock), 'a');
-  grant_copy(1, 2, pb::CopyGrant::REMIRROR, kGiB);
-  EXPECT_FALSE(wait_for_proposal(pb::Proposal::CUTOVER));
 
   servers[2].shard->get_node()->get_replicas().discard_kept_copy(find_replica(2)->get_id());
   replace_peer(1, 2);
@@ -276,7 +274,6 @@ TEST_F(FormerMemberTest, ItsCommittedWriteStopsTheMembersThatLackIt) {
 }
 
 TEST_F(FormerMemberTest, ItsCommittedWriteStopsNobodyIfTheWriterHasProvenItUnacknowledged) {
-  enable_writer_witness();
   const auto old_disk = servers[0].medium->get_image();
   world.get_fabric().block_link(get_host(0), "client-0");
   const PendingWrite write = start_write(volume_, kWrittenBlock, 'b');

@@ -729,18 +729,6 @@ TEST_F(UnidentifiedBlockTest, StandbyWithoutTheSpaceToSetItAsideRefusesTheMarker
   EXPECT_EQ(read_set_aside_block(2), 'a');
 }
 
-class Level2UnidentifiedBlockTest : public UnidentifiedBlockTest {
- protected:
-  Level2UnidentifiedBlockTest() : UnidentifiedBlockTest(FeatureLevel::kLevel2) {}
-};
-
-// A known issue.
-TEST_F(Level2UnidentifiedBlockTest, IsExpectedToBeReplaced) {
-  lose_block_and_checksum();
-  remirror(0, 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_set_aside_block(2), 'a'), "read_set_aside_block");
-}
-
 // The restart of the source makes it send the whole chunk, in pieces.
 TEST_F(LastResortTargetTest, CopyThatStopsInsideAChunkLeavesItsLastBlock) {
   constexpr ByteRange kLastBlock{kChunkSize - kBlockSize, kBlockSize};

@@ -15,8 +15,7 @@ constexpr ByteRange kRelayedRange{0, kBlockSize};
 
 class RelayTest : public testing::Test, public ScriptedZone {
  protected:
-  explicit RelayTest(FeatureLevel level = FeatureLevel::kLevel2)
-      : ScriptedZone({.feature_level = level, .can_relay = true}) {}
+  RelayTest() : ScriptedZone({.can_relay = true}) {}
   void SetUp() override { ASSERT_TRUE(write_value(volume_, kRelayedRange, 'a')); }
   void TearDown() override { set_injected_bugs(""); }
 
@@ -432,18 +431,6 @@ TEST_F(RelayTest, StreamNeedsTheAttachmentSecret) {
     EXPECT_EQ(reply.relay().has_close(), secret == "wrong");
     EXPECT_TRUE(find_replica(1)->is_paired());
   }
-}
-
-class RelayAtLevel1Test : public RelayTest {
- protected:
-  RelayAtLevel1Test() : RelayTest(FeatureLevel::kLevel1) {}
-};
-
-TEST_F(RelayAtLevel1Test, WritesWaitAndPlacementExpectsNoRelay) {
-  cut_link();
-  EXPECT_FALSE(is_written_within(5s));
-  EXPECT_EQ(count_recovery_bytes(), 0);
-  EXPECT_FALSE(servers[0].shard->get_node()->get_relays().is_relay_possible(kVolumeId));
 }
 
 }  // namespace

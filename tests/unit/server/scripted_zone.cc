@@ -29,7 +29,7 @@ ScriptedZone::ScriptedZone(const Options& options) : options_(options) {
   config.set_size_bytes(options_.volume_size);
   config.set_attachment_number(1);
   config.set_attachment_secret("secret");
-  if (options_.feature_level >= FeatureLevel::kLevel3) config.set_min_witness_number(1);
+  config.set_min_witness_number(options_.min_witness_number);
   commit_epoch(0, 1, {0, 1});
   world.run_for(std::chrono::milliseconds(100));
 }
@@ -197,12 +197,6 @@ void ScriptedZone::set_feature_level(FeatureLevel level) {
   for (Server& server : servers) {
     if (server.shard != nullptr) server.controller_connection->send(message);
   }
-}
-
-void ScriptedZone::enable_writer_witness() {
-  config.set_min_witness_number(1);
-  publish_config({0, 1});
-  world.run_for(std::chrono::milliseconds(100));
 }
 
 void ScriptedZone::announce_absence(std::size_t recipient, const pb::AbsentNode& node) {

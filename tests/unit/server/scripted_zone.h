@@ -48,7 +48,8 @@ class ScriptedZone {
   using PendingWrite = std::shared_ptr<std::optional<Status>>;
 
   struct Options {
-    FeatureLevel feature_level = FeatureLevel::kLevel1;
+    FeatureLevel feature_level = kNewestFeatureLevel;
+    std::uint64_t min_witness_number = 1;  // 0 in a pair that a release before 0.4.0 has created.
     bool can_relay = false;  // Otherwise a cut link degrades the pair, as with an older client.
     std::uint64_t volume_size = kVolumeSize;
 
@@ -74,8 +75,6 @@ class ScriptedZone {
   void publish_config(std::initializer_list<std::size_t> recipients);
   void force_new_attachment(std::initializer_list<std::size_t> recipients);
   void set_feature_level(FeatureLevel level);
-  // The controller then records successions as at feature level 3, so a writer can be a witness.
-  void enable_writer_witness();
   void announce_absence(std::size_t recipient, const pb::AbsentNode& node);
   // Forces the removal of the peer of the running node `index`, which then needs no witness. The
   // test may still bring that peer back.

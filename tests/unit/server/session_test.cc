@@ -30,6 +30,7 @@ class ReopenedSessionTest : public testing::Test, public ScriptedZone {
     message.set_volume_id(kVolumeId);
     message.set_request_id(++last_session_id_);
     message.set_session_id(last_session_id_);
+    message.mutable_open()->set_supports_barrier_checks(true);
     message.mutable_open()->set_attachment_number(config.attachment_number());
     message.mutable_open()->set_attachment_secret(config.attachment_secret());
     message.mutable_open()->set_acknowledged_sequence(find_replica(0)->get_stored().last_sequence);

@@ -15,7 +15,7 @@ class SpaceGrantTest : public testing::Test, public ScriptedZone {
   static constexpr ByteRange kSecond{kMiB, kBlockSize};
 
   SpaceGrantTest()
-      : ScriptedZone({.feature_level = FeatureLevel::kLevel2, .volume_size = kLargeVolumeSize}) {}
+      : ScriptedZone({.feature_level = FeatureLevel::kLevel3, .volume_size = kLargeVolumeSize}) {}
 
   Store& get_store(std::size_t index) { return *servers.at(index).shard->get_store(); }
 

@@ -67,7 +67,6 @@ TEST(TwoWritersTest, InterruptedPartialWriteNeverUndoesAnAcknowledgedOne) {
 }
 
 TEST_F(SupersededWriterTest, FenceOutlastsRestartsAndAFailover) {
-  enable_writer_witness();
   supersede_unnoticed();
   kill_server(0);
   kill_server(1);

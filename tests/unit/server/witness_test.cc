@@ -13,8 +13,8 @@ constexpr ByteRange kWitnessedBlock{0, kBlockSize};
 
 class WitnessTest : public testing::Test, public ScriptedZone {
  protected:
-  explicit WitnessTest(FeatureLevel level = FeatureLevel::kLevel3)
-      : ScriptedZone({.feature_level = level}) {}
+  explicit WitnessTest(std::uint64_t min_witness_number = 1)
+      : ScriptedZone({.min_witness_number = min_witness_number}) {}
   void SetUp() override {
     ASSERT_TRUE(write_value(writer_, kWitnessedBlock, 'a'));
     world.run_for(1s);
@@ -121,16 +121,13 @@ TEST_F(WitnessTest, SupersededWriterDoesNotVerifyAnOldDiskThatForgotItsSuccessor
   EXPECT_EQ(read_in_new_client(), 'b');
 }
 
-class Level2WitnessTest : public WitnessTest {
+// A release before 0.4.0 has created the pair, and has recorded no succession of its writers.
+class OldPairWitnessTest : public WitnessTest {
  protected:
-  Level2WitnessTest() : WitnessTest(FeatureLevel::kLevel2) {}
-  void raise_feature_level() {
-    set_feature_level(FeatureLevel::kLevel3);
-    world.run_for(1s);
-  }
+  OldPairWitnessTest() : WitnessTest(/*min_witness_number=*/0) {}
 };
 
-TEST_F(Level2WitnessTest, SupersededWriterDoesNotVerifyAnOldDisk) {
+TEST_F(OldPairWitnessTest, SupersededWriterDoesNotVerifyAnOldDisk) {
   ASSERT_NO_FATAL_FAILURE(restart_without_write_of_successor());
   EXPECT_EQ(read_value(writer_, kWitnessedBlock), std::nullopt);
   EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::UNPROVEN);
@@ -138,9 +135,9 @@ TEST_F(Level2WitnessTest, SupersededWriterDoesNotVerifyAnOldDisk) {
   EXPECT_EQ(read_in_new_client(), 'b');
 }
 
-TEST_F(Level2WitnessTest, WriterThatWasSupersededBeforeLevel3DoesNotVerifyAnOldDiskAfterwards) {
+TEST_F(OldPairWitnessTest, WriterIsNoWitnessWhileTheControllerHasRecordedNoNumber) {
   ASSERT_NO_FATAL_FAILURE(supersede_writer_and_restore_disk());
-  raise_feature_level();
+  config.clear_min_witness_number();
   start_server(0);
   world.run_for(2s);
   restart_server(0);
@@ -148,19 +145,12 @@ TEST_F(Level2WitnessTest, WriterThatWasSupersededBeforeLevel3DoesNotVerifyAnOldD
   EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::UNPROVEN);
 }
 
-TEST_F(Level2WitnessTest, WriterIsAWitnessAfterItsFirstRequestAtLevel3) {
-  raise_feature_level();
+TEST_F(OldPairWitnessTest, WriterIsAWitnessAfterItsFirstRequest) {
   EXPECT_EQ(read_value(writer_, kWitnessedBlock), 'a');
   world.run_for(1s);
   kill_server(1);
   restart_server(0);
   EXPECT_EQ(read_value(writer_, kWitnessedBlock), 'a');
-}
-
-TEST_F(Level2WitnessTest, MemberThatMissedTheLevelRecordsSuccessionsOnceItsConfigHasANumber) {
-  enable_writer_witness();
-  ASSERT_NO_FATAL_FAILURE(restart_without_write_of_successor());
-  EXPECT_EQ(read_value(writer_, kWitnessedBlock), std::nullopt);
 }
 
 TEST_F(WitnessTest, SuccessorVerifiesIt) {
