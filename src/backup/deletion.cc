@@ -116,7 +116,13 @@ Status mark_as_deleted(const Series& series, const std::string& suffix) {
     if (stage < last_stage)
       BULKHEAD_RETURN_IF_ERROR(series.remove_object(series.get_record_key(suffix, stage)));
   }
-  return convert_put_error(series.write_tombstone(suffix));
+  status = series.write_tombstone(suffix);
+  if (!absl::IsResourceExhausted(status)) return status;
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "backup {} is intact and not deleted, because the store refuses even an empty "
+      "object: {}\nRaise the store's quota or free some space, and repeat the command.",
+      series.format_id(suffix), get_message(status));
 }
 
 }  // namespace

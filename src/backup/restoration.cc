@@ -204,8 +204,10 @@ class VolumeRestorer {
 };
 
 Status verify_objects(const Backup& backup, const TransferOptions& transfer) {
+  // A deletion that a full store has refused may have removed these, and nothing needs them.
   for (const Stage stage : {Stage::kStarted, Stage::kPlanned}) {
-    BULKHEAD_RETURN_IF_ERROR(backup.series.read_manifest(backup.suffix, stage).status());
+    const Status status = backup.series.read_manifest(backup.suffix, stage).status();
+    if (!absl::IsNotFound(status)) BULKHEAD_RETURN_IF_ERROR(status);
   }
   TransferPhase phase(transfer, "verifying", count_data_bytes(*backup.manifest));
   return phase.visit_packs(backup.series, *backup.manifest, "",

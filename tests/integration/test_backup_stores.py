@@ -252,6 +252,19 @@ def test_backup_is_deleted_from_a_bucket_at_its_quota(source, s3_server):
     assert not any(s3_server.objects.values())
 
 
+def test_backup_stays_valid_if_a_bucket_over_its_quota_refuses_the_deletion(source, s3_server):
+    store = Store("s3://backups/eu", None)
+    backup = source.back_up("one", store)
+    s3_server.max_object_count = 0
+    error = source.cli.run_failing("backup", "delete", backup["id"], "--from", store.url)
+    source.cli.run("backup", "verify", backup["id"], "--from", store.url)
+    assert "intact" in error and "quota" in error
+
+    s3_server.max_object_count = 1000
+    assert source.back_up("two", store)["base_id"] == backup["id"]
+    source.cli.run("backup", "delete", backup["id"], "--from", store.url)
+
+
 def test_refused_deletion_removes_nothing(source, s3_server):
     store = Store("s3://backups/eu", None)
     backup = source.back_up("one", store)
