@@ -252,6 +252,60 @@ def test_page_names_a_blocked_drain_and_an_empty_server(start_cluster):
         wait_until(lambda: "draining" not in page.get_text(".flagged"), "it is in service")
 
 
+def test_page_says_that_a_drain_has_finished(cluster):
+    api = Api.load(cluster.config_path)
+    cluster.cli.run("server", "drain", cluster.create_volume("db")["mirror"], "--zone", "a")
+    with open_page(api) as page:
+        page.type_line("token", api.token)
+        page.wait_for_text(".flagged", "The drain has finished")
+
+
+def test_stalled_volume_has_no_latency_and_the_chart_follows_a_lower_budget(cluster):
+    api, volume = Api.load(cluster.config_path), cluster.create_volume("db")
+    handle = connect_nbd(cluster.attach_volume("db"))
+    with open_page(api) as page:
+        page.type_line("token", api.token)
+        page.wait_for_text(".traffic", " of ")
+        cluster.set_budget("1MiB/s")
+        page.wait_for_text(".traffic", " of 1.0 MiB/s")
+        limit_height = page.driver.execute_script(
+            "const points = document.querySelector('.traffic polyline').points;"
+            "return points.getItem(points.length - 1).y")
+        assert limit_height < 20  # The upper half of the chart.
+
+        cluster.set_budget("0")
+        cluster.kill_processes(volume["mirror"])
+        handle.aio_pwrite(bytes(4 * KIB), 0)
+        page.wait_for_text(".stalls tbody", "db")
+        assert " 0.0 ms" not in page.get_text(".stalls").replace("\t", " ")
+        page.follow_link("db")
+        page.wait_for_text("#volume .explanation", "It is not writable")
+        assert "\n0.0 ms" not in page.get_text("#volume").replace(" 0.0", "\n0.0")
+        assert page.list_script_errors() == []
+
+
+# Fails the first request after each load of the page.
+FAILING_REQUEST_SCRIPT = """
+const fetchOriginal = fetch;
+fetch = () => {
+  fetch = fetchOriginal;
+  return Promise.reject(new TypeError("failed"));
+};
+"""
+
+
+def test_failed_request_after_a_reload_does_not_sign_out(shared_cluster):
+    api = Api.load(shared_cluster.config_path)
+    with open_page(api) as page:
+        page.type_line("token", api.token)
+        page.wait_for_text("#region-summary", "zones answer")
+        page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument",
+                                    {"source": FAILING_REQUEST_SCRIPT})
+        page.driver.refresh()
+        page.wait_for_text("#region-summary", "zones answer")
+        assert page.get_text("#sign-in-error") == ""
+
+
 # Makes each zone's real reply list 1,000 servers in racks of 20, with two racks down and
 # one server that has lost a disk.
 LARGE_ZONE_SCRIPT = """

@@ -15,6 +15,10 @@ export function formatBytes(bytes) {
   return `${value.toFixed(exponent > 0 && value < 10 ? 1 : 0)} ${units[exponent]}`;
 }
 
+// A latency is the mean of the requests that have completed, so without any there is none.
+export const formatLatency = (activity, kind) =>
+  activity[`${kind}_iops`] > 0 ? formatSeconds(activity[`${kind}_latency_seconds`]) : "-";
+
 export function formatSeconds(seconds) {
   if (seconds == null) return "unknown";
   if (seconds < 1) return `${(1000 * seconds).toFixed(seconds < 0.01 ? 1 : 0)} ms`;

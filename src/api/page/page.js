@@ -7,6 +7,7 @@ import { openView } from "./views.js";
 import { Zone } from "./zone.js";
 
 const RENDER_INTERVAL_MS = 500;
+const SIGN_IN_RETRY_MS = 2000;
 
 const findElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
@@ -14,6 +15,7 @@ const main = document.querySelector("main");
 let zones = null;  // Null while signed out.
 let renderView = null;
 let renderTimer = null;
+let signInTimer = null;
 let nextRenderTime = 0;
 let zonePolling = new AbortController();
 let viewPolling = new AbortController();
@@ -55,12 +57,17 @@ function setSession(zoneNames, errorText = "") {
 }
 
 async function signIn() {
+  clearTimeout(signInTimer);
   try {
     const claims = await fetchJson("/v1/tokens/self");
     if (claims.role !== "operator") return setSession(null, "this page requires an operator's token");
     setSession((await fetchJson("/v1/zones")).zones);
   } catch (error) {
-    setSession(null, error.message);
+    if (error.status === 401 || error.status === 403) return setSession(null, error.message);
+    // The token may be good, so it is kept.
+    findElement("sign-in").hidden = false;
+    findElement("sign-in-error").textContent = `${error.message}; trying again`;
+    signInTimer = setTimeout(signIn, SIGN_IN_RETRY_MS);
   }
 }
 

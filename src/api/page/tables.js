@@ -2,7 +2,7 @@
 
 import { createCommand, createElement, createSection, createStatus, createTable, linkServer, linkTenant, linkVolume } from "./dom.js";
 import { LISTING_LIMIT } from "./feed.js";
-import { formatBytes, formatCount, formatIdentifier, formatRate, formatSeconds, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatIdentifier, formatLatency, formatRate, formatSeconds, formatTime } from "./format.js";
 
 // A copy that waits for one of these does not start by itself.
 const BLOCKING_REASONS = ["paused", "zero_budget", "no_space", "no_target", "kept_copy", "space_reserved", "spread_group"];
@@ -39,6 +39,10 @@ export function describeServer(zone, server, condition, queuedCounts = {}) {
   if (condition?.is_flapping) return describe("impaired", "flapping", "Check its link and its log.");
   if (mode) {
     const isDraining = mode === "draining";
+    if (isDraining && condition.replica_count === 0 && !server.retention_reason) {
+      return describe("withdrawn", mode, "The drain has finished, so it can be stopped and removed. " +
+        "To put it back in service, run ", createServerCommand("resume"));
+    }
     const reasons = BLOCKING_REASONS.filter((reason) => queuedCounts[reason] > 0).map(formatIdentifier);
     return describe("withdrawn", mode,
       `It holds ${formatCount(condition.replica_count)} replicas, ${formatCount(condition.primary_count)} of them ` +
@@ -68,7 +72,7 @@ export function createBusiestTable({ volumes }) {
     volumes.map(({ id, name, tenant, activity }) => [
       linkVolume(id, name), linkTenant(tenant), formatCount(activity.read_iops + activity.write_iops),
       formatRate(activity.read_bytes_per_second + activity.write_bytes_per_second),
-      formatSeconds(activity.write_latency_seconds), formatSeconds(activity.throttled_seconds)])));
+      formatLatency(activity, "write"), activity.throttled_seconds > 0 ? formatSeconds(activity.throttled_seconds) : "no"])));
 }
 
 export function createEventTable({ events, next_page_token: token }) {

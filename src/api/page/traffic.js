@@ -26,9 +26,13 @@ export class TrafficChart {
   render(status) {
     const { samples } = this;
     const { time: now, rate, limit } = samples.at(-1);
-    const scale = 1.1 * Math.max(1, ...samples.flatMap((sample) => [sample.rate, sample.limit]));
+    // Samples from before a lower limit would flatten the present ones, so they are cut off at the top.
+    // The first sample with a new limit still has traffic from before it.
+    const recentSamples = samples.slice(samples.findLastIndex((sample) => sample.limit > 2 * limit) + 1).slice(1);
+    const scale = 1.1 * Math.max(1, limit, ...recentSamples.map((sample) => sample.rate));
     const formatPoints = (points) => points
-      .map(([time, value]) => `${HISTORY_SECONDS - (now - time)},${CHART_HEIGHT * (1 - value / scale)}`).join(" ");
+      .map(([time, value]) => `${HISTORY_SECONDS - (now - time)},${CHART_HEIGHT * (1 - Math.min(1, value / scale))}`)
+      .join(" ");
     const isSaturated = status.queued_count_by_reason.budget > 0;
     const summary = limit === 0 ? "the budget is 0, so nothing is copied" :
       `${formatRate(rate)} of ${formatRate(limit)}${isSaturated ? ", fully granted" : ""}`;

@@ -5,7 +5,7 @@ import {
   createText, linkServer, linkTenant,
 } from "./dom.js";
 import { Feed, LISTING_LIMIT, createVolumeFeed, fetchJson, formatPath } from "./feed.js";
-import { formatBytes, formatCount, formatIdentifier, formatRate, formatSeconds } from "./format.js";
+import { formatBytes, formatCount, formatIdentifier, formatLatency, formatRate, formatSeconds } from "./format.js";
 import {
   createBusiestTable, createEventTable, createHealthStatus, createVolumeTable, findAffectedPair,
 } from "./tables.js";
@@ -77,11 +77,13 @@ function renderRecovery(volume, entry) {
 function renderActivity({ activity, limits }) {
   const limitTexts = [limits.iops && `${formatCount(limits.iops)} IOPS`,
     limits.bytes_per_second && formatRate(limits.bytes_per_second)].filter(Boolean);
-  const describeRequests = (kind) => `${formatCount(activity[`${kind}_iops`])}/s, ` +
-    `${formatRate(activity[`${kind}_bytes_per_second`])}, ${formatSeconds(activity[`${kind}_latency_seconds`])} each`;
+  const describeRequests = (kind) => activity[`${kind}_iops`] === 0 ? "none completed" :
+    `${formatCount(activity[`${kind}_iops`])}/s, ${formatRate(activity[`${kind}_bytes_per_second`])}, ` +
+    `${formatLatency(activity, kind)} each`;
+  const throttling = activity.throttled_seconds > 0 ? `${formatSeconds(activity.throttled_seconds)} each` : "no";
   return createSection("activity", "I/O", limitTexts.length > 0 && `limited to ${limitTexts.join(" and ")}`,
     createFigures([["Reads", describeRequests("read")], ["Writes", describeRequests("write")],
-      ["Throttled", `${formatSeconds(activity.throttled_seconds)} each`, activity.is_throttled ? "warning" : ""]]));
+      ["Throttled", throttling, activity.is_throttled ? "warning" : ""]]));
 }
 
 function renderExplanation({ volume, recovery, recovery_error: error, kept_copies: copies, expected_stall_seconds: stall }) {
@@ -102,7 +104,7 @@ function renderExplanation({ volume, recovery, recovery_error: error, kept_copie
       ["Primary", primary], ["Mirror", mirror],
       ["Host", volume.attached_host ? createLink(volume.attached_host, "search", volume.attached_host) : "detached"],
       ["Used", `${formatBytes(volume.used_bytes)} of ${formatBytes(volume.size_bytes)}`],
-      ["Stall if a server fails", formatSeconds(stall)], ["Id", volume.id]]),
+      ["Stall if a server fails", volume.health === "healthy" ? formatSeconds(stall) : "stalled now"], ["Id", volume.id]]),
     renderActivity(volume),
     createElement("div", {}, recovery && renderRecovery(volume, recovery)),
     createElement("div", {}, segments.length > 1 && createSection("segments", "Segments", formatCount(segments.length),

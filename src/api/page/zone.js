@@ -154,7 +154,7 @@ export class Zone {
     const rows = ids.slice(0, rowLimit).map((id) => {
       const [volume, entry] = [volumes.get(id), entries.get(id)];
       return [linkVolume(volume?.id ?? entry.volume_id, volume?.name), linkTenant((volume ?? entry).tenant),
-        formatSeconds(volume?.client_wait_seconds),
+        formatSeconds(volume?.client_wait_seconds || null),
         entry?.is_active ? `Copying, ${formatBytes(entry.remaining_bytes)} left` : entry?.explanation ?? volume.health_reason];
     });
     const isKnown = recovery && summary && waits;
