@@ -35,6 +35,8 @@ Result<json> call_for_agent(const CliSession& session, const json& volume, std::
   if (is_migration) body["migrate"] = true;
   Result<json> reply = change_volume(session, volume, "POST", suffix, body);
   if (is_migration || suffix == "/hand-back" || is_migrating(volume)) return reply;
+  // A forced detach would abandon the restore.
+  if (suffix == "/attach" && volume.value("restoring_from", json()).is_string()) return reply;
   return add_remedy(
       std::move(reply), StatusCode::kFailedPrecondition,
       fmt::format("Run `bulkhead volume detach {}` on that host. If the host is dead, run it here "

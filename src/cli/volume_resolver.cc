@@ -103,6 +103,13 @@ Result<std::string> find_direct_target(const CliSession& session, const std::str
     return absl::InvalidArgumentError("--zone is empty\nName a zone, or leave the option out.");
   }
   if (session.arguments.has("--zone") && zone != session.get_zone()) {
+    if (session.arguments.has("--from-snapshot")) {
+      return make_error(
+          StatusCode::kInvalidArgument,
+          "a clone must be in zone {0} with its source, but --zone is {1}\nPass --zone "
+          "{0}, or back the snapshot up and restore it with --zone {1}.",
+          zone, session.get_zone());
+    }
     return make_error(
         StatusCode::kInvalidArgument,
         "{:?} names zone {}, but --zone is {}\nCorrect the name, or leave --zone out.", name, zone,

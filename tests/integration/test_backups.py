@@ -246,6 +246,7 @@ def test_killed_create_and_restore_resume(shared_cluster, volume_name, store):
     with start_command(cli, *restore, "--rate-limit", "4MiB/s") as process:
         wait_for_progress(process, "restoring")
     assert cli.run("volume", "show", name)["restoring_from"] == backup["id"]
+    assert "--force" not in cli.run_failing("volume", "attach", name)
     cli.run("volume", "detach", name, "--force")
     assert "not verified" in cli.run_failing("volume", "attach", name)
     assert "not verified" in cli.run_failing("snapshot", "create", f"{name}@one")

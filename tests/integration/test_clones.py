@@ -154,3 +154,11 @@ def test_segments_of_clones_spread_and_outlive_the_source(start_cluster):
     for name, content in ((spread["name"], data), ("larger", expected), ("nested", expected)):
         handle = connect_nbd(cluster.attach_volume(name))
         assert read_range(handle, handle.get_size()) == content
+
+
+def test_clone_into_another_zone_is_refused_with_the_alternative(shared_cluster, volume_name):
+    shared_cluster.create_volume(volume_name, MIB)
+    shared_cluster.cli.run("snapshot", "create", f"a/{volume_name}@base")
+    error = shared_cluster.cli.run_failing(
+        "volume", "create", volume_name, "--zone", "b", "--from-snapshot", f"a/{volume_name}@base")
+    assert "a clone must be in zone a" in error and "restore it with --zone b" in error

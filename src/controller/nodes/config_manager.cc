@@ -268,9 +268,19 @@ void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId sourc
     record.set_retained_node_id(removed_id);
   }
   record_removed_member(zone_, removed_id, record);
-  const pb::Event event =
+  pb::Event event =
       make_replacement_event(zone_, pb::Event::COPY, current, candidate_id, removed_id);
-  commit_next_epoch(std::move(record), [this, event] {
+  // A short copy can end before the failure detector's verdict, and before any failover.
+  if (event.cause() == pb::Event::OUT_OF_SYNC && !nodes_.get_channel(removed_id).is_open())
+    event.set_cause(pb::Event::MEMBER_DOWN);
+  const bool is_failover = source_id != current.primary_node_id();
+  commit_next_epoch(std::move(record), [this, event, is_failover, source_id] {
+    if (is_failover) {
+      pb::Event failover = event;
+      failover.set_kind(pb::Event::FAILOVER);
+      failover.set_node_id(source_id);
+      record_pair_event(zone_, std::move(failover));
+    }
     ++counters_.cutover_count;
     record_pair_event(zone_, event);
   });

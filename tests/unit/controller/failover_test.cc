@@ -199,6 +199,24 @@ TEST_F(FailoverTest, ControlWithoutTheLeaseWaitHasTwoPrimaries) {
   EXPECT_TRUE(has_overlap_after_cutover());
 }
 
+TEST_F(FailoverTest, CutoverFromTheMirrorOfADisconnectedPrimaryIsAlsoAFailoverEvent) {
+  primary_.process.pause();
+  world_.get_fabric().reset_connections("server-1");
+  world_.run_for(5ms);
+  mirror_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
+  world_.run_for(3s);
+  ASSERT_EQ(get_volume("v").config().mirror().server_name(), "server-3");
+  const auto reply = call("volume {name: 'v'} list_events {page_size: 10}");
+  ASSERT_EQ(reply.status(), Status());
+  std::vector<std::pair<pb::Event::Kind, std::string>> events;
+  for (const pb::EventPage::Entry& entry : reply->event_page().entries()) {
+    events.emplace_back(entry.event().kind(), entry.server_name());
+    EXPECT_EQ(entry.event().cause(), pb::Event::MEMBER_DOWN);
+  }
+  EXPECT_EQ(events, (decltype(events){{pb::Event::COPY, "server-3"},
+                                      {pb::Event::FAILOVER, "server-2"}}));
+}
+
 TEST_F(FailoverTest, WithheldConfigLeaksThroughNoOutlet) {
   primary_.process.pause();
   mirror_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
