@@ -70,15 +70,26 @@ Result<std::weak_ptr<const PayloadMapping>> restore_exports(
   return payloads;
 }
 
+struct AgentConfig {
+  std::filesystem::path socket_directory;
+  std::filesystem::path state_directory;
+  std::int64_t thread_count = 0;
+};
+
+AgentConfig read_agent_config(ConfigReader& config) {
+  return {config.get_path("socket_directory"), config.get_path("state_directory"),
+          config.get_integer("thread_count", 1, kMaxThreadCount, get_default_thread_count())};
+}
+
 }  // namespace
+
+void check_agent_keys(ConfigReader& config) { read_agent_config(config); }
 
 Status run_agent(const std::filesystem::path& config_path) {
   const auto inherited_descriptors = DescriptorStore::take_inherited_descriptors();
   BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
-  const std::filesystem::path configured_socket_directory = config.get_path("socket_directory");
-  const std::filesystem::path state_directory = config.get_path("state_directory");
-  const std::int64_t thread_count =
-      config.get_integer("thread_count", 1, kMaxThreadCount, get_default_thread_count());
+  const auto [configured_socket_directory, state_directory, thread_count] =
+      read_agent_config(config);
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kAgent));
   mark_as_io_flusher();
 

@@ -67,48 +67,65 @@ class KeyReloader {
   Timer timer_;
 };
 
+struct ApiConfig {
+  std::string address;
+  std::filesystem::path key_path;
+  std::optional<std::filesystem::path> audit_path;
+  std::optional<std::filesystem::path> state_directory;
+  ApiOptions options;
+  std::size_t thread_count = 0;
+};
+
+ApiConfig read_api_config(ConfigReader& config) {
+  ApiConfig result{.address = read_address(config, "address"),
+                   .key_path = config.get_path("token_key")};
+  if (config.has_key("audit_log")) result.audit_path = config.get_path("audit_log");
+  if (config.has_key("state_directory"))
+    result.state_directory = config.get_path("state_directory");
+  ApiOptions& options = result.options;
+  options.zones = read_zones(config);
+  options.backups = read_backup_options(config);
+  options.max_connection_count = config.get_integer(
+      "max_connections", 16, 1'000'000, static_cast<std::int64_t>(options.max_connection_count));
+  result.thread_count = config.get_integer("connection_threads", 1, 64, choose_thread_count());
+  return result;
+}
+
 }  // namespace
+
+void check_api_keys(ConfigReader& config) { read_api_config(config); }
 
 Status run_api(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
-  const std::string address = read_address(config, "address");
-  const std::filesystem::path key_path = config.get_path("token_key");
-  std::optional<std::filesystem::path> audit_path;
-  if (config.has_key("audit_log")) audit_path = config.get_path("audit_log");
-  std::optional<std::filesystem::path> state_directory;
-  if (config.has_key("state_directory")) state_directory = config.get_path("state_directory");
-  ApiOptions options{.zones = read_zones(config), .backups = read_backup_options(config)};
-  const std::size_t max_connection_count = config.get_integer(
-      "max_connections", 16, 1'000'000, static_cast<std::int64_t>(options.max_connection_count));
-  options.max_connection_count = max_connection_count;
-  const std::size_t thread_count =
-      config.get_integer("connection_threads", 1, 64, choose_thread_count());
+  ApiConfig api = read_api_config(config);
+  ApiOptions& options = api.options;
+  const std::size_t max_connection_count = options.max_connection_count;
 
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kApi));
-  BULKHEAD_ASSIGN_OR_RETURN(keys, TokenKeys::load(key_path));
-  BULKHEAD_ASSIGN_OR_RETURN(audit_log, AuditLog::open(audit_path));
+  BULKHEAD_ASSIGN_OR_RETURN(keys, TokenKeys::load(api.key_path));
+  BULKHEAD_ASSIGN_OR_RETURN(audit_log, AuditLog::open(api.audit_path));
   options.write_audit_record = [&](const std::string& record) { audit_log.write_record(record); };
   std::signal(SIGCHLD, SIG_IGN);  // The kernel reaps the backup workers.
   options.backups.start_worker = [&](pb::BackupWorkerInput input, BackupWorker::Handlers handlers) {
-    input.set_api_address(address);
+    input.set_api_address(api.address);
     input.set_ca_path(daemon->get_tls()->get_files().ca);
     input.set_credentials_directory(config.resolve_path(kBackupCredentialsDirectory));
     return start_backup_process(daemon->get_loop(), input, std::move(handlers));
   };
 
   ApiService service(daemon->get_loop(), daemon->get_network(), keys, std::move(options));
-  if (state_directory) {
+  if (api.state_directory) {
     BULKHEAD_RETURN_IF_ERROR(service.get_revocations().attach_file(
-        std::make_unique<RevocationFile>(daemon->get_loop(), *state_directory)));
+        std::make_unique<RevocationFile>(daemon->get_loop(), *api.state_directory)));
   } else {
     spdlog::warn("state_directory is not set, so a restore of etcd can revive revoked tokens");
   }
-  const KeyReloader key_reloader(daemon->get_loop(), key_path, service);
+  const KeyReloader key_reloader(daemon->get_loop(), api.key_path, service);
   RequestScheduler scheduler(daemon->get_loop(), service.get_zones(),
                              std::bind_front(&ApiService::resolve_tenant, &service),
                              std::bind_front(&ApiService::handle_request, &service));
   const HttpServerOptions server_options = {
-      .address = address,
+      .address = api.address,
       .tls = daemon->get_tls(),
       .max_connection_count = max_connection_count,
       .max_body_size = kMaxBodySize,
@@ -116,7 +133,7 @@ Status run_api(const std::filesystem::path& config_path) {
         return make_error_response(make_http_error(status, cause));
       }};
   BULKHEAD_ASSIGN_OR_RETURN(
-      server, listen_on_threads(daemon->get_loop(), server_options, thread_count,
+      server, listen_on_threads(daemon->get_loop(), server_options, api.thread_count,
                                 std::bind_front(&RequestScheduler::submit_request, &scheduler)));
   daemon->get_metrics().add_source(daemon->get_loop(), [&](MetricSet& metrics) {
     collect_api_metrics(service, metrics);

@@ -1,10 +1,16 @@
 #include <set>
 
+#include "agent/daemon.h"
+#include "api/daemon.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "controller/daemon.h"
+#include "daemon/daemon_config.h"
 #include "deployment/config_files.h"
 #include "deployment/inventory.h"
 #include "deployment/provisioner.h"
+#include "placement/daemon.h"
+#include "server/server_config.h"
 
 namespace bulkhead {
 namespace {
@@ -76,6 +82,38 @@ void remove_unlisted_processes(const fs::path& directory, const RegionSpec& regi
   }
 }
 
+// A daemon would otherwise refuse a wrong setting only when it is restarted.
+Status check_daemon_config(const RegionSpec& region, const ProcessSpec& process) {
+  if (process.role == Role::kEtcd) return {};
+  BULKHEAD_ASSIGN_OR_RETURN(
+      config, ConfigReader::parse(render_config(region, process), get_config_path("", process)));
+  if (process.role == Role::kServer) read_server_options(config);
+  if (process.role == Role::kController) check_controller_keys(config);
+  if (process.role == Role::kPlacement) check_placement_keys(config);
+  if (process.role == Role::kApi) check_api_keys(config);
+  if (process.role == Role::kAgent) check_agent_keys(config);
+  DaemonConfig::read_keys(config);
+  const Status status = config.finish();
+  if (status.ok()) return {};
+  return make_error(
+      status.code(),
+      "the {} would refuse the generated {}\nCorrect `settings` or `host_settings` in "
+      "the inventory.",
+      get_role_name(process.role), get_message(status));
+}
+
+Status protect_edits(const Arguments& arguments, const fs::path& directory,
+                     const GeneratedFiles& files) {
+  const EditPolicy policy =
+      arguments.has("--replace-edited") ? EditPolicy::kReplace : EditPolicy::kRefuse;
+  BULKHEAD_ASSIGN_OR_RETURN(paths, protect_edited_files(directory, files, policy));
+  if (paths.empty()) return {};
+  print_note(fmt::format("note: {} has the previous content of {} that may have had edits",
+                         (directory / kReplacedDirectory).string(),
+                         format_count(paths.size(), "file")));
+  return {};
+}
+
 template <CertificatePolicy kPolicy>
 Status generate_files(const Arguments& arguments) {
   const fs::path directory = fs::absolute(arguments.get_text("--dir")).lexically_normal();
@@ -84,14 +122,24 @@ Status generate_files(const Arguments& arguments) {
   if (kPolicy == CertificatePolicy::kReissue || fs::exists(directory / "hosts")) {
     BULKHEAD_RETURN_IF_ERROR(check_secrets_exist(directory));
   }
-  BULKHEAD_ASSIGN_OR_RETURN(provisioner, Provisioner::open(directory, region));
+  for (const ProcessSpec& process : region.processes)
+    BULKHEAD_RETURN_IF_ERROR(check_daemon_config(region, process));
+  ProcessList reissued_processes;
   if (has_new_zone(directory, region)) {
-    for (const Role role : {Role::kApi, Role::kAgent}) {
-      BULKHEAD_RETURN_IF_ERROR(provisioner.provision_processes(region.list_processes(role),
-                                                               CertificatePolicy::kReissue));
-    }
+    reissued_processes = region.list_processes(Role::kApi);
+    std::ranges::copy(region.list_processes(Role::kAgent), std::back_inserter(reissued_processes));
+  }
+  GeneratedFiles files = render_generated_files(region, processes);
+  files.merge(render_generated_files(region, reissued_processes));
+  BULKHEAD_RETURN_IF_ERROR(protect_edits(arguments, directory, files));
+
+  BULKHEAD_ASSIGN_OR_RETURN(provisioner, Provisioner::open(directory, region));
+  if (!reissued_processes.empty()) {
+    BULKHEAD_RETURN_IF_ERROR(
+        provisioner.provision_processes(reissued_processes, CertificatePolicy::kReissue));
   }
   BULKHEAD_RETURN_IF_ERROR(provisioner.provision_processes(processes, kPolicy));
+  BULKHEAD_RETURN_IF_ERROR(record_file_digests(directory, files));
   BULKHEAD_RETURN_IF_ERROR(write_missing_client_config(provisioner, directory, region));
   remove_unlisted_processes(directory, region);
 
@@ -116,18 +164,23 @@ Status generate_files(const Arguments& arguments) {
 CommandList list_region_commands() {
   const Parameter inventory{"--inventory", kRequired, "FILE", "The list of machines"};
   const Parameter directory{"--dir", kRequired, "DIR", "Holds the region's keys; keep it safe"};
+  const Parameter replace{"--replace-edited", kFlag, "",
+                          "Replace edited files, and keep them in DIR/replaced"};
   return {
       {"region", "Configure a region of separate machines",
        "region generate --inventory inventory.toml --dir region"},
       {"region generate",
        "Write every host's configuration, and the credentials that are missing",
        "region generate --inventory inventory.toml --dir region",
-       {inventory, directory},
+       {inventory, directory, replace},
        generate_files<CertificatePolicy::kIssueMissing>},
       {"region reissue",
        "Like generate, but replace the hosts' keys and certificates",
        "region reissue --inventory inventory.toml --dir region --host 10.1.1.1",
-       {inventory, directory, {"--host", kRepeated, "HOST", "Only this host (default: all)"}},
+       {inventory,
+        directory,
+        replace,
+        {"--host", kRepeated, "HOST", "Only this host (default: all)"}},
        generate_files<CertificatePolicy::kReissue>},
   };
 }

@@ -5,6 +5,7 @@
 #include <toml++/toml.h>
 
 #include <set>
+#include <sstream>
 
 #include "common/files.h"
 #include "common/units.h"
@@ -104,6 +105,11 @@ struct ConfigReader::State {
 
 Result<ConfigReader> ConfigReader::open(const std::filesystem::path& path) {
   BULKHEAD_ASSIGN_OR_RETURN(text, read_file(path, kMaxFileSize));
+  return parse(text, path);
+}
+
+Result<ConfigReader> ConfigReader::parse(const std::string& text,
+                                         const std::filesystem::path& path) {
   if (text.find('\0') != std::string::npos) {
     return make_error(StatusCode::kInvalidArgument,
                       "{}: the file contains NUL bytes, as UTF-16 does; save it as UTF-8",
@@ -210,6 +216,24 @@ std::vector<std::string> ConfigReader::list_keys(std::string_view key) {
     names.emplace_back(name.str());
   }
   return names;
+}
+
+std::map<std::string, std::string> ConfigReader::get_raw_values(std::string_view key) {
+  std::map<std::string, std::string> values;
+  for (const std::string& name : list_keys(key)) {
+    const std::string child_key = fmt::format("{}.{}", key, name);
+    const toml::node* child = state_->find_node(child_key, false);
+    if (child == nullptr) continue;  // list_keys() has rejected its name.
+    if (child->is_table()) {
+      for (const auto& [path, value] : get_raw_values(child_key))
+        values[fmt::format("{}.{}", name, path)] = value;
+    } else {
+      std::ostringstream text;
+      text << toml::toml_formatter(*child);
+      values[name] = text.str();
+    }
+  }
+  return values;
 }
 
 void ConfigReader::reject_value(std::string_view key, std::string_view reason) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,6 +19,8 @@ namespace bulkhead {
 class ConfigReader {
  public:
   static Result<ConfigReader> open(const std::filesystem::path& path);
+  // Reads `text` as if it were the content of the file `path`.
+  static Result<ConfigReader> parse(const std::string& text, const std::filesystem::path& path);
 
   std::string get_string(std::string_view key, std::optional<std::string> default_value = {});
   std::vector<std::string> get_strings(std::string_view key);
@@ -34,6 +37,9 @@ class ConfigReader {
   [[nodiscard]] bool has_key(std::string_view key) const;
   // The names of the entries of the table `key`, such as the zones of "zones".
   std::vector<std::string> list_keys(std::string_view key);
+  // Every value in the table `key` and in its subtables, as TOML text, by its dotted path below
+  // `key`. They all count as known, so the caller must check them.
+  std::map<std::string, std::string> get_raw_values(std::string_view key);
   // Records an error that the caller found in the value of `key`.
   void reject_value(std::string_view key, std::string_view reason);
   void check_value(std::string_view key, const Status& status);

@@ -10,13 +10,28 @@
 #include "io/config_values.h"
 
 namespace bulkhead {
+namespace {
+
+struct ControllerConfig {
+  ControllerOptions options;
+  std::vector<std::string> etcd_addresses;
+};
+
+ControllerConfig read_controller_config(ConfigReader& config) {
+  return {{.zone = config.get_string("zone"),
+           .address = read_address(config, "address"),
+           .placement_addresses = read_addresses(config, "placements")},
+          read_addresses(config, "etcd")};
+}
+
+}  // namespace
+
+void check_controller_keys(ConfigReader& config) { read_controller_config(config); }
 
 Status run_controller(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
-  ControllerOptions options{.zone = config.get_string("zone"),
-                            .address = read_address(config, "address"),
-                            .placement_addresses = read_addresses(config, "placements")};
-  EtcdClientOptions etcd_options{.endpoints = read_addresses(config, "etcd"), .zone = options.zone};
+  auto [options, etcd_addresses] = read_controller_config(config);
+  EtcdClientOptions etcd_options{.endpoints = etcd_addresses, .zone = options.zone};
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kController, options.zone));
   options.name = daemon->get_name();
   options.zone_identity = to_wire_identity(daemon->get_zone_identity());

@@ -45,14 +45,14 @@ Status check_identity(const TlsContext& tls, const TlsFiles& files, Role role,
 
 }  // namespace
 
-Result<DaemonConfig> DaemonConfig::load(ConfigReader& config, Role role, std::string_view zone) {
+DaemonConfig DaemonConfig::read_keys(ConfigReader& config) {
   DaemonConfig result;
   result.name = config.get_string("name");
   if (!is_plain_name(result.name)) {
     config.reject_value("name", "must consist of letters, digits, '-', '.' and '_'");
   }
-  const TlsFiles files{config.get_path("tls.ca"), config.get_path("tls.certificate"),
-                       config.get_path("tls.key")};
+  result.tls_files = {config.get_path("tls.ca"), config.get_path("tls.certificate"),
+                      config.get_path("tls.key")};
   result.encryption = read_encryption(config);
   result.log_level = read_log_level(config);
   result.metrics_address =
@@ -60,8 +60,14 @@ Result<DaemonConfig> DaemonConfig::load(ConfigReader& config, Role role, std::st
   Duration& busy_poll_limit = result.loop_options.busy_poll_limit;
   busy_poll_limit = config.get_duration("busy_poll", busy_poll_limit);
   if (busy_poll_limit > kMaxBusyPollLimit) config.reject_value("busy_poll", "must be at most 10ms");
+  return result;
+}
+
+Result<DaemonConfig> DaemonConfig::load(ConfigReader& config, Role role, std::string_view zone) {
+  DaemonConfig result = read_keys(config);
   BULKHEAD_RETURN_IF_ERROR(config.finish());
 
+  const TlsFiles& files = result.tls_files;
   BULKHEAD_ASSIGN_OR_RETURN(tls, TlsContext::load(files));
   BULKHEAD_RETURN_IF_ERROR(check_identity(*tls, files, role, zone));
   // The controller takes a second disk under one name for a replacement, and retires the first.

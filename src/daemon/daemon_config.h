@@ -18,8 +18,11 @@ namespace bulkhead {
 struct DaemonConfig {
   // Calls config.finish(), and checks that the certificate has `role` and `zone`.
   static Result<DaemonConfig> load(ConfigReader& config, Role role, std::string_view zone);
+  // Only reads the keys, and opens no file that they name.
+  static DaemonConfig read_keys(ConfigReader& config);
 
   std::string name;
+  TlsFiles tls_files;
   std::shared_ptr<TlsContext> tls;
   ZoneIdentity zone_identity;  // Zero for a regional role.
   Encryption encryption = Encryption::kBetweenMachines;

@@ -12,6 +12,7 @@
 #include "common/names.h"
 #include "daemon/disk_config.h"
 #include "deployment/domain_labels.h"
+#include "deployment/role_settings.h"
 #include "io/config_values.h"
 
 namespace bulkhead {
@@ -114,6 +115,7 @@ class InventoryReader {
       if (names_.contains("server-" + host)) continue;
       reader_.reject_value("server_groups", fmt::format("{} is in no rack", host));
     }
+    apply_role_settings(reader_, region_);
     return std::move(region_);
   }
 

@@ -16,6 +16,13 @@ namespace fs = std::filesystem;
 // The work is mostly waiting for fsync, which concurrent calls share.
 constexpr std::size_t kMaxThreadCount = 64;
 
+constexpr char kPrometheusConfigPath[] = "monitoring/prometheus.yml";
+constexpr char kAlertRulesPath[] = "monitoring/alerts.yml";
+
+bool has_metrics(const RegionSpec& region) {
+  return std::ranges::any_of(region.processes, &ProcessSpec::metrics_port);
+}
+
 // A new CA would be trusted by none of the processes that are configured already.
 Status check_issuers_exist(const fs::path& directory, const RegionSpec& region) {
   for (const ProcessSpec& process : region.processes) {
@@ -34,6 +41,17 @@ Status check_issuers_exist(const fs::path& directory, const RegionSpec& region) 
 
 fs::path get_config_path(const fs::path& directory, const ProcessSpec& process) {
   return directory / process.config_directory / get_config_file_name(process.role);
+}
+
+GeneratedFiles render_generated_files(const RegionSpec& region, const ProcessList& processes) {
+  GeneratedFiles files;
+  for (const ProcessSpec* process : processes)
+    files[get_config_path("", *process)] = render_config(region, *process);
+  if (has_metrics(region)) {
+    files[kPrometheusConfigPath] = render_prometheus_config(region);
+    files[kAlertRulesPath] = get_alert_rules();
+  }
+  return files;
 }
 
 fs::path get_client_config_path(const fs::path& directory) { return directory / "client.toml"; }
@@ -62,15 +80,15 @@ Status Provisioner::provision_processes(const ProcessList& processes,
 }
 
 Status Provisioner::provision_monitoring(CertificatePolicy policy) const {
-  if (std::ranges::none_of(region_.processes, &ProcessSpec::metrics_port)) return {};
-  const fs::path path = directory_ / "monitoring" / "prometheus.yml";
+  if (!has_metrics(region_)) return {};
+  const fs::path path = directory_ / kPrometheusConfigPath;
   if (policy == CertificatePolicy::kReissue || !fs::exists(path)) {
     BULKHEAD_RETURN_IF_ERROR(
         pki_.issue_credentials({Role::kMonitor, "", "prometheus"}, {}, path.parent_path())
             .status());
   }
-  BULKHEAD_RETURN_IF_ERROR(write_file_atomically(path.parent_path() / "alerts.yml",
-                                                 get_alert_rules(), FileAccess::kWorldReadable));
+  BULKHEAD_RETURN_IF_ERROR(write_file_atomically(directory_ / kAlertRulesPath, get_alert_rules(),
+                                                 FileAccess::kWorldReadable));
   return write_file_atomically(path, render_prometheus_config(region_), FileAccess::kWorldReadable);
 }
 

@@ -6,6 +6,7 @@
 
 #include "api/token.h"
 #include "api_client/client_config.h"
+#include "deployment/edited_files.h"
 #include "deployment/region.h"
 #include "security/pki.h"
 
@@ -53,6 +54,8 @@ class Provisioner {
 
 std::filesystem::path get_config_path(const std::filesystem::path& directory,
                                       const ProcessSpec& process);
+// The files without secrets that provision_processes() replaces.
+GeneratedFiles render_generated_files(const RegionSpec& region, const ProcessList& processes);
 std::filesystem::path get_client_config_path(const std::filesystem::path& directory);
 
 }  // namespace bulkhead

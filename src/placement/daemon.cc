@@ -6,15 +6,30 @@
 #include "placement/metrics.h"
 
 namespace bulkhead {
+namespace {
 
-Status run_placement(const std::filesystem::path& config_path) {
-  BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
+struct PlacementConfig {
+  PlacementOptions options;
+  std::vector<std::string> etcd_addresses;
+};
+
+PlacementConfig read_placement_config(ConfigReader& config) {
   PlacementOptions options{.zone = config.get_string("zone"),
                            .address = read_address(config, "address")};
   options.recovery_budget = read_budget(config, "recovery_budget", options.recovery_budget);
   Duration& rebalance_delay = options.policy.rebalance_delay;
   rebalance_delay = config.get_duration("rebalance_delay", rebalance_delay);
-  EtcdClientOptions etcd_options{.endpoints = read_addresses(config, "etcd"), .zone = options.zone};
+  return {std::move(options), read_addresses(config, "etcd")};
+}
+
+}  // namespace
+
+void check_placement_keys(ConfigReader& config) { read_placement_config(config); }
+
+Status run_placement(const std::filesystem::path& config_path) {
+  BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
+  auto [options, etcd_addresses] = read_placement_config(config);
+  EtcdClientOptions etcd_options{.endpoints = etcd_addresses, .zone = options.zone};
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kPlacement, options.zone));
   options.name = daemon->get_name();
   etcd_options.tls = daemon->get_tls();

@@ -168,6 +168,86 @@ def test_server_group_overrides_only_its_keys_on_its_hosts(tmp_path):
     assert usual["data_path"] == large["data_path"] == ["/dev/bulkhead1", "/dev/bulkhead2"]
 
 
+def generate_region(directory, extra_text="", *options):
+    write_inventory(directory / "inventory.toml", "127.0.0")
+    with (directory / "inventory.toml").open("a") as inventory:
+        inventory.write(extra_text)
+    return Cli().try_run("region", "generate", "--inventory", directory / "inventory.toml",
+                         "--dir", directory / "region", *options)
+
+
+def read_config(directory, host_number, role):
+    return tomllib.loads(
+        (directory / f"region/hosts/127.0.0.{host_number}/{role}/config.toml").read_text())
+
+
+def test_settings_apply_to_all_roles_then_to_a_role_and_then_to_a_host(tmp_path):
+    result = generate_region(tmp_path, """
+        [settings]
+        server = {log_level = "error", trust_lease_clock = true}
+        all = {log_level = "warning", tls.encryption = "always"}
+        api.audit_log = "/var/log/audit's \\"log\\""
+        agent.thread_count = 3
+        [host_settings.noisy]
+        hosts = ["127.0.0.11"]
+        all.log_level = "debug"
+        server.scrub_rate = "1MiB/s"
+    """)
+    assert result.returncode == 0, result.stderr
+    api, server, noisy_server = (read_config(tmp_path, *process)
+                                 for process in ((1, "api"), (14, "server"), (11, "server")))
+    assert (api["audit_log"], api["log_level"]) == ('/var/log/audit\'s "log"', "warning")
+    assert (api["tls"]["encryption"], api["tls"]["ca"]) == ("always", "ca.pem")
+    assert read_config(tmp_path, 2, "agent")["thread_count"] == 3
+    assert (server["log_level"], server["trust_lease_clock"]) == ("error", True)
+    assert "scrub_rate" not in server
+    assert (noisy_server["log_level"], noisy_server["scrub_rate"]) == ("debug", "1MiB/s")
+    assert read_config(tmp_path, 11, "controller")["log_level"] == "debug"
+
+
+@pytest.mark.parametrize("text, cause", [
+    ('[settings.api]\naudit-log = "x"', 'write it as "audit_log"'),
+    ('[settings.all]\naudit_log = "x"', 'key "audit_log": it is unknown'),
+    ('[settings.server]\nscrub_rate = "fast"', "scrub_rate"),
+    ("[settings.agent]\nthread_count = 0", "from 1 to 256"),
+    ('[settings.placement]\nrebalance_delay = true', "rebalance_delay"),
+    ('[settings.controller]\nlog_level = "loud"', "log_level"),
+    ('[settings.server]\nzone = "b"', "derived"),
+    ('[settings.etcd]\nlog_level = "info"', "expected all, server"),
+    ('[settings]\nlog_level = "info"', "expected a table"),
+    ('[host_settings.x]\nhosts = ["127.0.0.99"]\nall.log_level = "info"', "has no role"),
+    ('[host_settings.x]\nhosts = ["127.0.0.14"]\napi.audit_log = "x"', "none of the hosts"),
+])
+def test_bad_setting_is_refused_before_any_file_is_written(tmp_path, text, cause):
+    result = generate_region(tmp_path, text)
+    assert result.returncode == 1 and cause in result.stderr
+    assert not (tmp_path / "region").exists()
+
+
+@pytest.mark.parametrize("has_digests", [True, False])
+def test_generate_drops_no_edit_silently(tmp_path, has_digests):
+    """A directory of 0.4.0 has no digests."""
+    assert generate_region(tmp_path).returncode == 0
+    if not has_digests:
+        (tmp_path / "region/generated.json").unlink(missing_ok=True)
+    path = tmp_path / "region/hosts/127.0.0.1/api/config.toml"
+    edited_text = 'audit_log = "audit.log"\n' + path.read_text()
+    path.write_text(edited_text)
+    result = generate_region(tmp_path)
+    assert result.returncode == 1 and "api/config.toml, which would lose audit_log" in result.stderr
+    assert path.read_text() == edited_text
+
+    settings = '[settings.api]\naudit_log = "audit.log"'
+    assert "region/replaced" in generate_region(tmp_path, settings, "--replace-edited").stderr
+    assert (tmp_path / "region/replaced/hosts/127.0.0.1/api/config.toml").read_text() == edited_text
+    assert read_config(tmp_path, 1, "api")["audit_log"] == "audit.log"
+    # A change of the inventory is no edit, and a changed value is one.
+    assert generate_region(tmp_path).stderr == ""
+    assert "audit_log" not in read_config(tmp_path, 1, "api")
+    path.write_text(path.read_text().replace(":7443", ":443"))
+    assert generate_region(tmp_path).returncode == 1
+
+
 def test_api_hosts_get_the_backup_stores_and_an_agents_credentials(tmp_path):
     inventory_path = REPOSITORY_ROOT / "deploy/inventory.toml"
     Cli().run("region", "generate", "--inventory", inventory_path, "--dir", tmp_path)

@@ -213,8 +213,8 @@ TEST_F(FailoverTest, CutoverFromTheMirrorOfADisconnectedPrimaryIsAlsoAFailoverEv
     events.emplace_back(entry.event().kind(), entry.server_name());
     EXPECT_EQ(entry.event().cause(), pb::Event::MEMBER_DOWN);
   }
-  EXPECT_EQ(events, (decltype(events){{pb::Event::COPY, "server-3"},
-                                      {pb::Event::FAILOVER, "server-2"}}));
+  EXPECT_EQ(events,
+            (decltype(events){{pb::Event::COPY, "server-3"}, {pb::Event::FAILOVER, "server-2"}}));
 }
 
 TEST_F(FailoverTest, WithheldConfigLeaksThroughNoOutlet) {

@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-constexpr ByteRange kWrittenBlock{0, kBlockSize};
+constexpr ByteRange kOldReleaseBlock{0, kBlockSize};
 
 class OldReleaseTest : public testing::Test, public ScriptedZone {
  protected:
@@ -67,7 +67,7 @@ TEST_F(OldReleaseTest, ServerWithABlankDiskJoinsNoZoneBelowTheOldestLevel) {
 
 TEST_F(OldReleaseTest, ClientIsToldBothRoutesAndLeavesTheSessionOfAnotherOpen) {
   AttachedVolume& writer = open_client();
-  ASSERT_TRUE(write_value(writer, kWrittenBlock, 'a'));
+  ASSERT_TRUE(write_value(writer, kOldReleaseBlock, 'a'));
   sim::Process agent(world, {Role::kAgent, "", "old-agent"});
   const auto connection = agent.connect({.address = servers[0].member.address(), .zone = "a"});
   std::vector<pb::ServerMessage> replies;
@@ -92,7 +92,7 @@ TEST_F(OldReleaseTest, ClientIsToldBothRoutesAndLeavesTheSessionOfAnotherOpen) {
     EXPECT_THAT(reply.closed().message(),
                 testing::AllOf(HasSubstr("0.4.0"), HasSubstr("etcd migrate")));
   }
-  EXPECT_TRUE(write_value(writer, kWrittenBlock, 'b'));
+  EXPECT_TRUE(write_value(writer, kOldReleaseBlock, 'b'));
 }
 
 }  // namespace
