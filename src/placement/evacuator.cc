@@ -203,9 +203,12 @@ void Evacuator::make_room(Time now) {
     const bool is_optional = !task->is_degraded() && task->move->reason <= MoveReason::kMakeRoom;
     if (!is_optional && !task->cleared_target) tasks.push_back(task);
   }
+  std::size_t examined_count = 0;
   for (Task* task : tasks) {
-    if (clearings_.size() > zone_.get_free_index().size() / kNodesPerClearing) break;
-    start_clearing(*task, cleared_bytes, now);
+    if (clearings_.size() > zone_.get_free_index().size() / kNodesPerClearing ||
+        examined_count >= kMaxItemsPerTurn)
+      break;
+    examined_count += start_clearing(*task, cleared_bytes, now);
   }
 }
 
@@ -247,27 +250,36 @@ void Evacuator::gather_spare(Time now) {
   }
 }
 
-void Evacuator::start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now) {
+std::size_t Evacuator::start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now) {
   // Moves only gather free space. If the zone as a whole lacks it, they would waste the budget.
   const double reserve = task.priority <= Priority::kWriter ? 0 : policy_.writer_reserve;
-  if (!zone_.has_room(cleared_bytes + task.size_bytes, reserve)) return;
+  if (!zone_.has_room(cleared_bytes + task.size_bytes, reserve)) return 0;
   const Node& source = zone_.get_node(task.route.source);
   const Affinity affinity(zone_, queue_, policy_, task.pair_id, task.rules);
-  std::size_t inspected_count = 0;
+  std::vector<Node*> nodes;
   for (const auto& [free_bytes, index] : zone_.get_free_index()) {
     Node& node = zone_.get_node(index);
-    if (node.rack == source.rack || index == task.route.replaced || !node.is_healthy()) continue;
+    if (node.shares_rack(source) || index == task.route.replaced || !node.is_healthy()) continue;
     if (task.priority > Priority::kWriter && affinity.shares_server(node)) continue;
-    if (free_bytes >= task.size_bytes || ++inspected_count > kMaxInspectedCount) return;
-    const std::uint64_t missing_bytes = task.size_bytes - free_bytes;
-    if (select_replicas(node, missing_bytes, MoveReason::kMakeRoom).empty()) continue;
-    cleared_bytes += missing_bytes;
-    task.cleared_target = index;
-    zone_.set_cleared_volume(node, task.pair_id);
-    Clearing& clearing = clearings_[task.pair_id] = {node.index, now};
-    continue_clearing(task.pair_id, clearing, 0, now);
-    return;
+    if (free_bytes >= task.size_bytes) return 0;
+    nodes.push_back(&node);
+    if (nodes.size() == kMaxInspectedCount) break;
   }
+  std::ranges::stable_sort(nodes, std::greater(),
+                           [&](const Node* node) { return node->get_distance(source); });
+  std::size_t examined_count = 0;
+  for (Node* node : nodes) {
+    examined_count += node->replicas.size();
+    const std::uint64_t missing_bytes = task.size_bytes - node->space.get_free_bytes();
+    if (select_replicas(*node, missing_bytes, MoveReason::kMakeRoom).empty()) continue;
+    cleared_bytes += missing_bytes;
+    task.cleared_target = node->index;
+    zone_.set_cleared_volume(*node, task.pair_id);
+    Clearing& clearing = clearings_[task.pair_id] = {node->index, now};
+    continue_clearing(task.pair_id, clearing, 0, now);
+    break;
+  }
+  return examined_count;
 }
 
 bool Evacuator::continue_clearing(PairId pair_id, Clearing& clearing, std::uint64_t leaving_bytes,

@@ -36,7 +36,8 @@ class Evacuator {
     Time progressed_at;
   };
 
-  void start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now);
+  // Returns the number of replicas that it examined.
+  std::size_t start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now);
   // Returns false once the clearing has served its purpose or cannot.
   bool continue_clearing(PairId pair_id, Clearing& clearing, std::uint64_t leaving_bytes, Time now);
   // The replicas that can move off the node's pool to free `size_bytes`, or none if they do not

@@ -139,6 +139,18 @@ TEST_F(DomainsTest, RecoveryAndDrainsKeepTheSpread) {
   EXPECT_EQ(count_shared_pairs(), 0);
 }
 
+TEST_F(DomainsTest, RoomIsMadeOutsideTheSurvivorsDomain) {
+  options_.settings.is_standby_enabled = options_.settings.is_rebalancing_enabled = false;
+  for (options_.seed = 1; options_.seed <= 8; ++options_.seed) {
+    auto& zone = create_zone();
+    const PairId id = create_volumes(1, 30 * kGiB, kBusyRate);
+    create_volumes(800, 512 * kMiB);
+    zone.set_server_up(get_mirror(id), false);
+    ASSERT_TRUE(wait_until_healthy(seconds(200)));
+    EXPECT_NE(get_domain(get_primary(id)), get_domain(get_mirror(id)));
+  }
+}
+
 TEST_F(DomainsTest, WritersRecoverWithinTheLastDomainAndSpreadAgainByDeltas) {
   options_.domain_count = 2;
   options_.settings.is_standby_enabled = false;
