@@ -21,11 +21,11 @@ function openRegion(zones) {
 
 function createServerTable(title, zone, servers) {
   return createSection("servers", title, formatCount(servers.length), createTable(
-    ["Server", "Domain", "Rack", "State", "Provisioned", "Primaries", "Mirrors"],
+    ["Server", "Rack", "State", "Provisioned", "Primaries", "Mirrors", "Domain"],
     servers.map((server) => [
-      linkServer(zone.name, server.name), server.domain ?? "", server.rack, server.label,
+      linkServer(zone.name, server.name), server.rack, server.label,
       `${formatBytes(server.provisioned_bytes)} of ${formatBytes(server.capacity_bytes)}`,
-      formatCount(server.primary_count), formatCount(server.mirror_count)])));
+      formatCount(server.primary_count), formatCount(server.mirror_count), server.domain ?? ""])));
 }
 
 function openZone(zones, signal, name) {
