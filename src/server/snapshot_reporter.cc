@@ -15,7 +15,11 @@ std::optional<pb::SnapshotReport> SnapshotReporter::describe_pair(PairId id) con
   const bool has_had_snapshots =
       replica != nullptr && (replica->get_record().has_snapshot_progress() ||
                              replica->get_config().has_snapshot_summary());
-  if (!has_had_snapshots && index.get_snapshots(id).empty() && index.get_origin_cut_id(id) == 0)
+  // So does a clone's create, also from a member that has received a copy instead of the origin.
+  const bool is_awaited =
+      has_had_snapshots || (replica != nullptr && replica->get_config().has_origin() &&
+                            !replica->get_config().were_replicas_created());
+  if (!is_awaited && index.get_snapshots(id).empty() && index.get_origin_cut_id(id) == 0)
     return std::nullopt;
   pb::SnapshotReport report;
   report.set_volume_id(id);

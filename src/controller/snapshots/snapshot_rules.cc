@@ -193,7 +193,16 @@ std::optional<Status> find_cloned_pair_outcome(const ZoneState& zone,
                       record.name());
   }
   const auto reports = get_member_reports(zone.snapshots, record);
-  if (record.were_replicas_created() || std::ranges::all_of(reports, has_origin)) return Status();
+  // A member that could not clone is rebuilt in place, and that cutover need not reach etcd.
+  const auto has_data = [&](const pb::SnapshotReport* report, std::uint64_t node_id) {
+    const NodeState* node = zone.nodes.find(NodeId(node_id));
+    return has_origin(report) || (report->member_epoch() == record.epoch() && node != nullptr &&
+                                  !node->bad_block_counts.contains(VolumeId(record.volume_id())));
+  };
+  if (record.were_replicas_created() || (has_data(reports[0], record.primary_node_id()) &&
+                                         has_data(reports[1], record.mirror_node_id()))) {
+    return Status();
+  }
   if (std::ranges::any_of(reports, has_origin) || !is_unusable(record.primary_node_id()) ||
       !is_unusable(record.mirror_node_id()))
     return std::nullopt;

@@ -73,6 +73,18 @@ TEST_F(CloneFinisherTest, FailedCloneLeavesNoVolume) {
   EXPECT_EQ(find_clone(), StatusCode::kNotFound);
 }
 
+TEST_F(CloneFinisherTest, CloneIsCreatedOnceAMemberWithoutTheOriginHasBeenRebuilt) {
+  start_clone(10s);
+  get_report(1, id_).set_origin_cut_id(source_id_ + 1);
+  pb::SnapshotReport& report = get_report(2, id_);
+  report.clear_member_epoch();
+  world_.run_for(2s);
+  ASSERT_FALSE(reply_->has_value());
+  report.set_member_epoch(1);
+  report.mutable_progress();
+  EXPECT_TRUE(wait_for_reply(reply_).ok());
+}
+
 TEST_F(CloneFinisherTest, CloneWaitsUntilOtherShardsHaveAppliedTheirPurges) {
   FakeNode& shard = get_node(NodeId(3));
   for (FakeNode* node : {&get_node(NodeId(2)), &shard}) {

@@ -781,6 +781,24 @@ TEST_F(ServerSnapshotTest, CloneOutlivesItsSnapshotAndIsNeverBlank) {
             Integrity::kStale);
 }
 
+TEST_F(ServerSnapshotTest, MemberThatCouldNotCloneReportsOnceItIsRebuilt) {
+  set_feature_level(FeatureLevel::kLevel4);
+  diverge_from_snapshot();
+  const PairId clone_id = create_pair(0, 2, kVolumeSize, find_cut_id(0, 1));
+  ASSERT_EQ(servers[2].snapshot_reports[clone_id].member_epoch(), 0);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  servers[0].grants.mutable_copies(0)->set_volume_id(clone_id);
+  servers[0].grants.mutable_copies(0)->set_replaced_node_id(servers[2].member.node_id());
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  pb::ConfigUpdate update;
+  pb::VolumeConfig& next = *update.add_configs() = get_replica(0, clone_id).get_config();
+  next.set_epoch(next.epoch() + 1);
+  next.set_version(next.version() + 1);
+  for (const std::size_t index : {0, 2}) send_update(index, update);
+  world.run_for(2s);
+  EXPECT_EQ(servers[2].snapshot_reports[clone_id].member_epoch(), next.epoch());
+}
+
 TEST_F(ServerSnapshotTest, OriginRequestLetsOtherNodesClone) {
   diverge_from_snapshot();
   const std::uint64_t cut_id = find_cut_id(0, 1);
