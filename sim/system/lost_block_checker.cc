@@ -127,13 +127,16 @@ std::optional<Violation> find_lost_block(World& world, const Zone& zone,
   return std::nullopt;
 }
 
-bool has_marked_block(const Zone& zone) {
-  return std::ranges::any_of(zone.list_shards(), [](const Shard* shard) {
-    return std::ranges::any_of(
-        shard->get_node()->get_replicas().get_replicas(), [](const auto& entry) {
-          return entry.second.is_member() && entry.second.get_bad_block_count() > 0;
-        });
-  });
+std::optional<Violation> find_marked_block(const Zone& zone) {
+  for (const Shard* shard : zone.list_shards()) {
+    for (const auto& [id, replica] : shard->get_node()->get_replicas().get_replicas()) {
+      if (!replica.is_member() || replica.get_bad_block_count() == 0) continue;
+      return Violation{"lost_block", fmt::format("volume {}: node {:016x} has {} unrepaired blocks",
+                                                 id, shard->get_store()->get_node_id(),
+                                                 replica.get_bad_block_count())};
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace bulkhead::sim

@@ -13,7 +13,7 @@ namespace bulkhead::sim {
 std::optional<Violation> find_lost_block(World& world, const Zone& zone,
                                          DurabilityChecker& durability);
 
-// Whether a running member has marked a block. Unlike find_lost_block(), it reads no disk.
-bool has_marked_block(const Zone& zone);
+// Finds a running member that has marked a block. Unlike find_lost_block(), it reads no disk.
+std::optional<Violation> find_marked_block(const Zone& zone);
 
 }  // namespace bulkhead::sim

@@ -241,6 +241,7 @@ class Simulation {
     wait_until_clear([this] { return find_health_mismatch(); });
     check_discards();
     check_third_copy();
+    wait_until_clear([this] { return find_marked_block(zone_); });
     for (const auto& server : zone_.get_servers()) {
       if (!server->is_damaged()) durability_.audit_server(*server);
     }
@@ -248,11 +249,11 @@ class Simulation {
 
   // Returns the run's violation. A lost block takes the place of one that is only its symptom.
   std::optional<Violation> check_lost_blocks() {
-    static const std::set<std::string> kSymptoms{"io_error", "leaked_space", "stuck_tenant",
-                                                 "unhealthy_volume"};
+    static const std::set<std::string> kSymptoms{"io_error", "leaked_space", "lost_block",
+                                                 "stuck_tenant", "unhealthy_volume"};
     const std::optional<Violation>& violation = verdict_.get_violation();
-    if (!verdict_.is_checked("lost_block") ||
-        !(violation ? kSymptoms.contains(violation->check) : has_marked_block(zone_))) {
+    if (!verdict_.is_checked("lost_block") || !(violation ? kSymptoms.contains(violation->check)
+                                                          : find_marked_block(zone_).has_value())) {
       return violation;
     }
     std::optional<Violation> lost_block = find_lost_block(world_, zone_, durability_);

@@ -6,18 +6,19 @@
 namespace bulkhead {
 namespace {
 
-constexpr Duration kListLifetime = std::chrono::seconds(5);
+constexpr Duration kListLifetime = std::chrono::seconds(10);
 constexpr Duration kRequestInterval = std::chrono::seconds(4);
 constexpr Duration kSearchLifetime = std::chrono::minutes(1);
 
 }  // namespace
 
-bool HolderLocator::locate_holders(PairId id) {
+bool HolderLocator::locate_holders(PairId id, Time min_time) {
   if (!handlers_.is_supported_by_zone() || is_bug_injected("skip_holder_search")) return true;
   const Time now = runtime_.get_time();
   Search& search = searches_[id];
-  if (now < search.answered_at + kListLifetime) return true;
-  if (now < search.requested_at + kRequestInterval) return false;
+  if (search.complete_as_of >= std::max(min_time, now - kListLifetime)) return true;
+  if (search.pending_since && now < search.requested_at + kRequestInterval) return false;
+  if (!search.pending_since) search.pending_since = now;
   search.requested_at = now;
   unsent_ids_.push_back(id);
   request_timer_.start(Duration::zero(), [this] { send_request(); });
@@ -45,7 +46,8 @@ void HolderLocator::handle_message(const pb::ControllerToNode& message) {
   const auto entry = searches_.find(PairId(message.holder_list().volume_id()));
   if (entry == searches_.end()) return;
   Search& search = entry->second;
-  search.answered_at = runtime_.get_time();
+  const std::optional<Time> requested_at = std::exchange(search.pending_since, std::nullopt);
+  if (requested_at && message.holder_list().is_complete()) search.complete_as_of = *requested_at;
   search.holders.clear();
   for (const pb::Member& holder : message.holder_list().holders()) {
     if (holder.node_id() != store_.get_node_id()) search.holders.push_back(holder);

@@ -26,9 +26,9 @@ class HolderLocator {
         handlers_(std::move(handlers)),
         request_timer_(runtime) {}
 
-  // Returns true if get_holders() is recent, or if the zone cannot search. Otherwise it asks the
-  // controller; call it again until it does.
-  bool locate_holders(PairId id);
+  // Returns true if get_holders() is complete, recent and from a search that began at or after
+  // `min_time`, or if the zone cannot search. Otherwise it asks the controller; call it again.
+  bool locate_holders(PairId id, Time min_time);
   // Without this node. Valid until the event ends.
   [[nodiscard]] std::span<const pb::Member> get_holders(PairId id) const;
   void handle_message(const pb::ControllerToNode& message);
@@ -37,7 +37,8 @@ class HolderLocator {
   struct Search {
     std::vector<pb::Member> holders;
     Time requested_at = Time::min();
-    Time answered_at = Time::min();
+    std::optional<Time> pending_since;  // The first request that is not answered yet.
+    Time complete_as_of = Time::min();
   };
 
   void send_request();

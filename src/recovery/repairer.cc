@@ -206,7 +206,7 @@ void Repairer::send_requests() {
 // The holder that has waited longest goes first, or a slow pacer would admit only the first one.
 Repairer::Progress Repairer::request_from_holders(Replica& replica, Repair& repair) {
   const bool is_locating = (repair.is_missing_on_peer || is_peer_away(replica)) &&
-                           !locator_.locate_holders(replica.get_id());
+                           !locate_holders(replica.get_id(), repair);
   std::vector<const pb::Member*> holders = list_other_holders(replica, repair);
   holders.insert(holders.begin(), &replica.get_peer());
   const auto get_sending_time = [&](const pb::Member* holder) {
@@ -436,13 +436,23 @@ bool Repairer::try_offered_blocks(Replica& replica, Repair& repair) {
   return true;
 }
 
+// A holder may have returned just before the repair began, so an older list proves no loss.
+bool Repairer::locate_holders(PairId id, const Repair& repair) {
+  const bool decides_loss = repair.reports_loss || repair.exhausted_origin;
+  return locator_.locate_holders(id, decides_loss ? repair.started_at : Time::min());
+}
+
+// A holder that the controller lists is running, even if its link is still failing.
 bool Repairer::awaits_holder(const Replica& replica, const Repair& repair) {
-  return !locator_.locate_holders(replica.get_id()) ||
-         std::ranges::any_of(list_other_holders(replica, repair), [&](const pb::Member* holder) {
-           const auto found = repair.requests.find(NodeId(holder->node_id()));
-           return found == repair.requests.end() ||
-                  (!found->second.is_answered && !found->second.link->is_failing());
-         });
+  if (!locate_holders(replica.get_id(), repair)) return true;
+  const std::span<const pb::Member> running_holders = locator_.get_holders(replica.get_id());
+  return std::ranges::any_of(list_other_holders(replica, repair), [&](const pb::Member* holder) {
+    const auto found = repair.requests.find(NodeId(holder->node_id()));
+    if (found == repair.requests.end()) return true;
+    return !found->second.is_answered &&
+           (!found->second.link->is_failing() ||
+            std::ranges::count(running_holders, holder->node_id(), &pb::Member::node_id) > 0);
+  });
 }
 
 bool Repairer::may_survive(Replica& replica, const Repair& repair) {

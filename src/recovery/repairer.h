@@ -134,6 +134,7 @@ class Repairer {
   // cannot supply it, every node with an image of the pair.
   [[nodiscard]] std::vector<const pb::Member*> list_other_holders(const Replica& replica,
                                                                   const Repair& repair) const;
+  bool locate_holders(PairId id, const Repair& repair);
   // Whether the search for those is under way, or one that can be reached has yet to answer.
   bool awaits_holder(const Replica& replica, const Repair& repair);
   // For a block that the peer lacks too.

@@ -25,7 +25,7 @@ ShardThread::ShardThread(Daemon& daemon, IoContext io, std::shared_ptr<const Dis
                                                       })),
       thread_([this, file = std::move(file), ranges = std::move(ranges),
                options = std::move(options)]() mutable {
-        run_shard(std::move(file), std::move(ranges), std::move(options));
+        run_shard(std::exchange(file, nullptr), std::move(ranges), std::move(options));
         io_.network.reset();
         io_.loop.reset();
         daemon_.get_loop().post(std::move(handlers_.on_exit));
@@ -40,8 +40,8 @@ void ShardThread::request_stop() {
   });
 }
 
-void ShardThread::run_shard(std::shared_ptr<const DiskFile> file, std::vector<ByteRange> ranges,
-                            NodeOptions options) {
+void ShardThread::run_shard(const std::shared_ptr<const DiskFile>& file,
+                            std::vector<ByteRange> ranges, NodeOptions options) {
   const std::unique_ptr<Disk> disk = create_shard_disk(*io_.loop, file, std::move(ranges));
   shard_.emplace(*io_.loop, *io_.network, *disk, Shard::kNeverFormat, std::move(options),
                  std::bind_front(&ShardThread::report_end, this));

@@ -29,7 +29,7 @@ class ShardThread {
   void request_stop();
 
  private:
-  void run_shard(std::shared_ptr<const DiskFile> file, std::vector<ByteRange> ranges,
+  void run_shard(const std::shared_ptr<const DiskFile>& file, std::vector<ByteRange> ranges,
                  NodeOptions options);
   void wait_for_acceptance(Timer& timer);
   void wait_for_unlinking(const DiskFile& file, Timer& timer);

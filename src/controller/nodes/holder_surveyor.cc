@@ -10,6 +10,11 @@ constexpr Duration kSurveyInterval = std::chrono::seconds(1);
 constexpr Duration kAnswerTimeout = std::chrono::seconds(2);
 constexpr std::size_t kMaxSurveyedPairCount = 256;
 
+// Also a node that has yet to register with a new leader.
+bool may_be_running(const NodeState* node) {
+  return node != nullptr && !node->is_presumed_down() && !node->record.is_replaced();
+}
+
 }  // namespace
 
 void HolderSurveyor::handle_request(NodeId sender, const pb::HolderRequest& request) {
@@ -38,7 +43,7 @@ void HolderSurveyor::start_survey() {
     running_searches_.insert(waiting_searches_.extract(waiting_ids_.front()));
   }
   for (const auto& [id, node] : zone_.nodes.get_nodes()) {
-    if (send_(id, message)) awaited_node_ids_.insert(id);
+    if (send_(id, message) || may_be_running(&node)) awaited_node_ids_.insert(id);
   }
   timer_.start(kAnswerTimeout, [this] { finish_survey(); });
 }
@@ -53,10 +58,13 @@ void HolderSurveyor::handle_answer(NodeId sender, const pb::HolderSurvey& answer
 }
 
 void HolderSurveyor::finish_survey() {
-  awaited_node_ids_.clear();
+  const bool is_complete =
+      std::ranges::none_of(std::exchange(awaited_node_ids_, {}),
+                           [&](NodeId id) { return may_be_running(zone_.nodes.find(id)); });
   for (const auto& [id, search] : std::exchange(running_searches_, {})) {
     pb::ControllerToNode message;
     message.mutable_holder_list()->set_volume_id(id);
+    message.mutable_holder_list()->set_is_complete(is_complete);
     for (const NodeId holder_id : search.holder_ids) {
       if (const NodeState* holder = zone_.nodes.find(holder_id))
         *message.mutable_holder_list()->add_holders() = holder->get_member();

@@ -67,6 +67,29 @@ TEST_F(LostChecksumTest, StandbySuppliesABlockWhileThePeerIsAway) {
   EXPECT_EQ(read_value(writer_, kBlock), 'a');
 }
 
+TEST_F(LostChecksumTest, StandbyThatReturnsAfterAFailedReadSuppliesTheNextOne) {
+  create_standby(2);
+  kill_server(2);
+  for (const std::size_t index : {0, 1}) corrupt_blocks(index, 'a');
+  ASSERT_EQ(read_value(writer_, kBlock), std::nullopt);
+  start_server(2);
+  world.run_for(100ms);
+  EXPECT_EQ(read_value(writer_, kBlock), 'a');
+}
+
+TEST_F(LostChecksumTest, ReadWaitsForARunningStandbyThatItCannotReach) {
+  create_standby(2);
+  for (const std::size_t index : {0, 1}) {
+    corrupt_blocks(index, 'a');
+    world.get_fabric().block_link(get_host(index), get_host(2));
+  }
+  const PendingRead read = start_read(writer_, kBlock);
+  world.run_for(20s);
+  world.get_fabric().unblock_link(get_host(0), get_host(2));
+  ASSERT_TRUE(world.run_until([&] { return read->has_value(); }, 60s));
+  EXPECT_TRUE((*read)->ok());
+}
+
 TEST_F(LostChecksumTest, CachedCopySuppliesABlockThatBothMembersHaveLost) {
   copy_volume(0, 2, pb::CopyGrant::MOVE);
   publish_config({1});

@@ -99,6 +99,7 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
       members.add_node_ids(servers.at(index).member.node_id());
   } else if (message.has_holder_request()) {
     reply.mutable_holder_list()->set_volume_id(kVolumeId);
+    reply.mutable_holder_list()->set_is_complete(true);
     for (const Server& holder : servers) {
       if (holder.shard != nullptr) *reply.mutable_holder_list()->add_holders() = holder.member;
     }
