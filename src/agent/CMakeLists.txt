@@ -1,2 +1,3 @@
 bulkhead_add_component(agent DEPENDS
-  bulkhead_client bulkhead_daemon bulkhead_http bulkhead_nbd nlohmann_json::nlohmann_json)
+  bulkhead_client bulkhead_daemon bulkhead_http bulkhead_nbd bulkhead_vhost_user
+  nlohmann_json::nlohmann_json)

@@ -59,16 +59,18 @@ void AttachmentTable::restore(const std::vector<pb::AttachmentDocument>& attachm
 }
 
 void AttachmentTable::add(const pb::AttachmentDocument& attachment,
+                          std::optional<FrontEndProtocol> protocol,
                           absl::AnyInvocable<void(Result<ExportedVolume>)> on_done) {
   const auto draining = draining_.find(attachment.id());
   if (draining != draining_.end()) {
-    draining->second.emplace_back([this, attachment, on_done = std::move(on_done)]() mutable {
-      add(attachment, std::move(on_done));
-    });
+    draining->second.emplace_back(
+        [this, attachment, protocol, on_done = std::move(on_done)]() mutable {
+          add(attachment, protocol, std::move(on_done));
+        });
     return;
   }
   const bool was_exported = entries_.contains(attachment.id());
-  Result<ExportedVolume> volume = save_and_export(attachment);
+  Result<ExportedVolume> volume = save_and_export(attachment, protocol);
   if (!volume.ok() || !was_exported) return on_done(std::move(volume));
   save_after_refresh(attachment.id(), std::move(on_done));
 }
@@ -113,7 +115,8 @@ Result<ExportedVolume> AttachmentTable::save_entry(const std::string& volume_id)
   return describe(entry->second.attachment);
 }
 
-Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument attachment) {
+Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument attachment,
+                                                        std::optional<FrontEndProtocol> protocol) {
   const std::string id = attachment.id();
   const pb::VolumeConfig& config = attachment.config();
   const auto existing = entries_.find(id);
@@ -129,6 +132,11 @@ Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument a
                       "attachment {} of volume {} has ended; the current one is {}",
                       config.attachment_number(), id, existing_config.attachment_number());
   }
+  if (is_same && protocol && protocol != existing->second.attachment.protocol()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "volume {} is attached through {}; detach it to change the protocol", id,
+                      format_front_end_protocol(existing->second.attachment.protocol()));
+  }
   for (const auto& thread : threads_) {
     thread->add_controllers(attachment.zone(),
                             {attachment.controllers().begin(), attachment.controllers().end()});
@@ -140,6 +148,7 @@ Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument a
   // The earlier attachment has ended, whatever becomes of this one.
   if (existing != entries_.end()) stop_export(existing, Duration::zero(), [] {});
   attachment.set_socket_name(derive_socket_name(attachment));
+  attachment.set_protocol(protocol.value_or(pb::AttachmentDocument::NBD));
   Status status = store_.save(attachment);
   if (status.ok()) status = start_export(attachment);
   if (!status.ok()) {
@@ -157,9 +166,11 @@ void AttachmentTable::settle(const std::string& volume_id,
   if (const std::size_t count =
           threads_[entry->second.thread_index]->count_clients(entry->second.export_id);
       count > 0) {
-    return on_done(make_error(StatusCode::kFailedPrecondition,
-                              "volume {} is in use by {} NBD connection{}",
-                              entry->second.attachment.name(), count, count == 1 ? "" : "s"));
+    return on_done(make_error(
+        StatusCode::kFailedPrecondition, "volume {} is in use by {} {} connection{}",
+        entry->second.attachment.name(), count,
+        entry->second.attachment.protocol() == pb::AttachmentDocument::NBD ? "NBD" : "vhost-user",
+        count == 1 ? "" : "s"));
   }
   StatusCallback finish_call = start_export_call(
       [on_done = std::move(on_done)](const Status& status) mutable { on_done(status.ok()); });
@@ -247,7 +258,7 @@ Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment,
   const ExportThread::ExportId export_id = ++last_export_id_;
   ExportThread& thread = *threads_[thread_index];
   VolumeHandlers handlers = make_handlers(attachment.id(), export_id);
-  const std::filesystem::path socket_path = get_nbd_socket_path(socket_directory_, attachment);
+  const std::filesystem::path socket_path = get_socket_path(socket_directory_, attachment);
   if (suspended != nullptr) {
     thread.resume_export(export_id, attachment, socket_path, std::move(*suspended),
                          std::move(handlers));
@@ -367,10 +378,13 @@ std::vector<SuspendedExport> AttachmentTable::suspend_exports(PayloadWriter& pay
 }
 
 ExportedVolume AttachmentTable::describe(const pb::AttachmentDocument& attachment) const {
+  const std::filesystem::path socket_path = get_socket_path(socket_directory_, attachment);
+  const bool is_nbd = attachment.protocol() == pb::AttachmentDocument::NBD;
   return {.id = attachment.id(),
           .name = attachment.name(),
           .zone = attachment.zone(),
-          .nbd_uri = format_nbd_uri(get_nbd_socket_path(socket_directory_, attachment)),
+          .nbd_uri = is_nbd ? format_nbd_uri(socket_path) : "",
+          .vhost_user_socket = is_nbd ? "" : socket_path.string(),
           .attachment_number = attachment.config().attachment_number()};
 }
 

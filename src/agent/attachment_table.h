@@ -10,6 +10,7 @@
 #include "agent/attachment_store.h"
 #include "agent/control_client.h"
 #include "agent/export_thread.h"
+#include "agent/front_end_protocol.h"
 
 namespace bulkhead {
 
@@ -26,8 +27,8 @@ class AttachmentTable {
   void restore(const std::vector<pb::AttachmentDocument>& attachments,
                std::vector<SuspendedExport> suspended_exports);
   // Idempotent. A later attachment of a volume replaces the earlier one. If the volume is being
-  // detached, it waits for the drain.
-  void add(const pb::AttachmentDocument& attachment,
+  // detached, it waits for the drain. An attachment keeps its first `protocol`, by default NBD.
+  void add(const pb::AttachmentDocument& attachment, std::optional<FrontEndProtocol> protocol,
            absl::AnyInvocable<void(Result<ExportedVolume>)> on_done);
   // `on_done` receives whether the writes in progress have completed within a few seconds.
   // Fails while the volume has a client.
@@ -66,7 +67,8 @@ class AttachmentTable {
   };
   using EntryMap = std::map<std::string, Entry>;
 
-  Result<ExportedVolume> save_and_export(pb::AttachmentDocument attachment);
+  Result<ExportedVolume> save_and_export(pb::AttachmentDocument attachment,
+                                         std::optional<FrontEndProtocol> protocol);
   Result<ExportedVolume> save_entry(const std::string& volume_id);
   void save_after_refresh(const std::string& volume_id,
                           absl::AnyInvocable<void(Result<ExportedVolume>)> on_done);

@@ -53,9 +53,12 @@ Result<std::vector<ExportedVolume>> AgentClient::list_attachments() {
   return call<std::vector<ExportedVolume>>({.target = "/v1/attachments"}, "/attachments");
 }
 
-Result<ExportedVolume> AgentClient::add_attachment(std::string attachment_json) {
+Result<ExportedVolume> AgentClient::add_attachment(std::string attachment_json,
+                                                   std::string_view protocol) {
+  std::string target = "/v1/attachments";
+  if (!protocol.empty()) target += "?protocol=" + encode_url_component(protocol);
   return call<ExportedVolume>(
-      {.method = "POST", .target = "/v1/attachments", .body = std::move(attachment_json)},
+      {.method = "POST", .target = std::move(target), .body = std::move(attachment_json)},
       "/attachment");
 }
 

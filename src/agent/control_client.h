@@ -15,7 +15,9 @@ struct ExportedVolume {
   std::string id;
   std::string name;
   std::string zone;
+  // Only the protocol's own is not empty.
   std::string nbd_uri;
+  std::string vhost_user_socket;
   std::uint64_t attachment_number = 0;
 };
 
@@ -35,8 +37,10 @@ class AgentClient {
   // For a program on this host that does its own I/O.
   Result<TlsFiles> get_credential_paths();
   Result<std::vector<ExportedVolume>> list_attachments();
-  // `attachment_json` is the API's attach reply. Idempotent.
-  Result<ExportedVolume> add_attachment(std::string attachment_json);
+  // `attachment_json` is the API's attach reply. Idempotent. Without `protocol`, an existing
+  // attachment keeps its own, and a new one uses NBD.
+  Result<ExportedVolume> add_attachment(std::string attachment_json,
+                                        std::string_view protocol = {});
   // Waits a few seconds for the writes in progress, and changes nothing. Fails with
   // FAILED_PRECONDITION while the volume has a client.
   Status settle_attachment(const ExportedVolume& volume);

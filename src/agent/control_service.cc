@@ -61,6 +61,13 @@ Result<std::optional<std::uint64_t>> parse_attachment_number(const HttpTarget& t
   return absl::InvalidArgumentError("the only parameter is attachment_number, an integer");
 }
 
+Result<std::optional<FrontEndProtocol>> parse_protocol(const HttpTarget& target) {
+  if (target.query.empty()) return std::nullopt;
+  const auto& [key, value] = *target.query.begin();
+  if (target.query.size() == 1 && key == "protocol") return parse_front_end_protocol(value);
+  return absl::InvalidArgumentError("the only parameter is protocol");
+}
+
 void handle_request(AttachmentTable& table, const AgentIdentity& identity,
                     const nlohmann::json& credential_paths, const HttpRequest& request,
                     HttpResponder respond) {
@@ -79,8 +86,11 @@ void handle_request(AttachmentTable& table, const AgentIdentity& identity,
   }
   if (is_call("POST", {"v1", "attachments"})) {
     auto reply = make_replier<ExportedVolume>("attachment", std::move(respond));
+    const auto protocol = parse_protocol(*target);
+    if (!protocol.ok()) return reply(protocol.status());
     const auto attachment = parse_own_attachment(request.body, identity);
-    return attachment.ok() ? table.add(*attachment, std::move(reply)) : reply(attachment.status());
+    return attachment.ok() ? table.add(*attachment, *protocol, std::move(reply))
+                           : reply(attachment.status());
   }
   if (is_call("POST", {"v1", "attachments", "*", "settle"})) {
     return table.settle(target->segments[2], make_replier<bool>("is_settled", std::move(respond)));

@@ -14,11 +14,14 @@
 #include "agent/suspended_export.h"
 #include "common/files.h"
 #include "daemon/daemon.h"
+#include "front_end/cleanup_thread.h"
 
 namespace bulkhead {
 namespace {
 
 constexpr std::int64_t kMaxThreadCount = 256;
+// Half of the time after which systemd kills a service that does not stop.
+constexpr Duration kCleanupTimeout = std::chrono::seconds(45);
 
 // The host's processors belong to its guests. Each thread also has its own server connections.
 std::int64_t get_default_thread_count() {
@@ -47,6 +50,7 @@ Status stop_or_pass_on_exports(AttachmentTable& table,
   // The data that is already waiting is copied before the pause, and only new data during it.
   PayloadWriter payloads(inherited_payloads.lock());
   table.collect_payloads(payloads);
+  wait_for_cleanup_tasks(kCleanupTimeout);
   BULKHEAD_RETURN_IF_ERROR(payloads.write_payloads());
   const std::vector<SuspendedExport> exports = table.suspend_exports(payloads);
   BULKHEAD_ASSIGN_OR_RETURN(queue, pack_exports(exports, payloads));

@@ -7,7 +7,7 @@
 
 namespace bulkhead {
 
-// Serves attached volumes over NBD until SIGTERM or SIGINT.
+// Serves attached volumes to their clients until SIGTERM or SIGINT.
 Status run_agent(const std::filesystem::path& config_path);
 // Reads the keys that only this role has, so that `config` records their errors.
 void check_agent_keys(ConfigReader& config);

@@ -38,8 +38,8 @@ std::string derive_socket_name(const pb::AttachmentDocument& attachment) {
                                   attachment.config().attachment_secret()));
 }
 
-std::filesystem::path get_nbd_socket_path(const std::filesystem::path& directory,
-                                          const pb::AttachmentDocument& attachment) {
+std::filesystem::path get_socket_path(const std::filesystem::path& directory,
+                                      const pb::AttachmentDocument& attachment) {
   if (!attachment.socket_name().empty()) return make_path(directory, attachment.socket_name());
   const std::string& volume_id = attachment.id();
   std::filesystem::path path = make_path(directory, volume_id);

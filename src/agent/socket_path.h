@@ -15,8 +15,8 @@ Status check_socket_directory(const std::filesystem::path& directory);
 // that reconnects after its attachment has ended cannot reach a later one.
 std::string derive_socket_name(const pb::AttachmentDocument& attachment);
 
-std::filesystem::path get_nbd_socket_path(const std::filesystem::path& directory,
-                                          const pb::AttachmentDocument& attachment);
+std::filesystem::path get_socket_path(const std::filesystem::path& directory,
+                                      const pb::AttachmentDocument& attachment);
 
 std::string format_nbd_uri(const std::filesystem::path& socket_path);
 

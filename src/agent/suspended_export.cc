@@ -28,6 +28,7 @@ constexpr int kFileBufferSize = 256 * kKiB;
 
 std::string_view choose_format_name(const std::vector<SuspendedExport>& exports) {
   for (const SuspendedExport& entry : exports) {
+    if (entry.state.attachment().protocol() != pb::AttachmentDocument::NBD) return kFormatName;
     for (const pb::SavedConnection& connection : entry.state.connections()) {
       if (connection.is_piece_pending() || connection.has_piece_error() ||
           connection.is_read_header_sent()) {

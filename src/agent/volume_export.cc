@@ -4,6 +4,7 @@
 
 #include "client/attachment_document.h"
 #include "nbd/socket_server.h"
+#include "vhost_user/device_server.h"
 
 namespace bulkhead {
 namespace {
@@ -13,6 +14,9 @@ constexpr Duration kSessionCheckInterval = std::chrono::seconds(4);
 std::unique_ptr<FrontEnd> create_front_end(EventLoop& loop, VolumeServer& server,
                                            const pb::AttachmentDocument& attachment,
                                            const std::filesystem::path& socket_path) {
+  if (attachment.protocol() == pb::AttachmentDocument::VHOST_USER_BLK) {
+    return std::make_unique<vhost_user::DeviceServer>(loop, server, socket_path, attachment.id());
+  }
   return std::make_unique<nbd::SocketServer>(loop, server, socket_path,
                                              std::vector{attachment.name(), attachment.id()});
 }

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "agent/control_client.h"
+#include "agent/exported_volume_json.h"
+#include "agent/front_end_protocol.h"
 #include "cli/output.h"
 #include "cli/shell.h"
 #include "cli/snapshot_resolver.h"
@@ -50,6 +51,24 @@ Result<std::optional<ExportedVolume>> find_export(AgentClient& agent, const json
   return found != exports.end() ? std::optional(*found) : std::nullopt;
 }
 
+// Empty without --protocol.
+std::string get_protocol_name(const CliSession& session) {
+  return session.arguments.has("--protocol") ? session.arguments.get_text("--protocol") : "";
+}
+
+// An agent of release 0.4.0 ignores the protocol.
+Status check_protocol(const CliSession& session, const ExportedVolume& exported) {
+  if (!session.arguments.has("--protocol")) return {};
+  const FrontEndProtocol actual = exported.nbd_uri.empty() ? pb::AttachmentDocument::VHOST_USER_BLK
+                                                           : pb::AttachmentDocument::NBD;
+  BULKHEAD_ASSIGN_OR_RETURN(requested, parse_front_end_protocol(get_protocol_name(session)));
+  if (requested == actual) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the agent serves {} through {}\nDetach it, upgrade the agent if it is older "
+                    "than this program, and attach it again.",
+                    exported.name, format_front_end_protocol(actual));
+}
+
 Result<ExportedVolume> attach_to_agent(const CliSession& session, AgentClient& agent,
                                        const AgentIdentity& identity, const json& volume) {
   const Result<json> attachment = call_for_agent(session, volume, "/attach", identity);
@@ -64,7 +83,8 @@ Result<ExportedVolume> attach_to_agent(const CliSession& session, AgentClient& a
   }
   BULKHEAD_RETURN_IF_ERROR(attachment.status());
   // No rollback after a failure: the attachment may be an earlier one that a guest is using.
-  Result<ExportedVolume> exported = agent.add_attachment(attachment->dump());
+  Result<ExportedVolume> exported =
+      agent.add_attachment(attachment->dump(), get_protocol_name(session));
   if (exported.ok()) return exported;
   return make_error(exported.status().code(),
                     "{}\nThe volume is now reserved for host {}. Attach it again, or detach it.",
@@ -119,13 +139,15 @@ Result<json> detach_by_force(const CliSession& session) {
 
 Status print_export(const CliSession& session, const ExportedVolume& exported,
                     const AgentIdentity& identity, const json& volume) {
+  BULKHEAD_RETURN_IF_ERROR(check_protocol(session, exported));
+  const auto [endpoint_key, endpoint] = get_endpoint_field(exported);
   const json result{{"id", exported.id},
                     {"name", exported.name},
                     {"zone", exported.zone},
                     {"host", identity.host},
                     {"size_bytes", volume.at("size_bytes")},
-                    {"nbd_uri", exported.nbd_uri}};
-  return print_result(session.arguments, result, exported.nbd_uri);
+                    {endpoint_key, endpoint}};
+  return print_result(session.arguments, result, endpoint);
 }
 
 bool names_snapshot(const CliSession& session) {
@@ -148,7 +170,8 @@ Status attach_snapshot(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
   BULKHEAD_ASSIGN_OR_RETURN(identity, agent->get_identity());
   BULKHEAD_ASSIGN_OR_RETURN(attachment, fetch_snapshot_attachment(session, snapshot));
-  BULKHEAD_ASSIGN_OR_RETURN(exported, agent->add_attachment(attachment.dump()));
+  BULKHEAD_ASSIGN_OR_RETURN(exported,
+                            agent->add_attachment(attachment.dump(), get_protocol_name(session)));
   return print_export(session, exported, identity, attachment);
 }
 
@@ -204,6 +227,9 @@ Status detach_snapshot(const CliSession& session) {
 }  // namespace
 
 Status attach_volume(const CliSession& session) {
+  if (session.arguments.has("--protocol")) {
+    BULKHEAD_RETURN_IF_ERROR(parse_front_end_protocol(get_protocol_name(session)).status());
+  }
   if (names_snapshot(session) || session.arguments.has("--read-only"))
     return attach_snapshot(session);
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));

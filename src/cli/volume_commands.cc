@@ -278,11 +278,12 @@ CommandList list_volume_commands() {
                        explain_volume),
       make_api_command(
           {"volume attach",
-           "Attach a volume to this host's agent and print its NBD URI",
+           "Attach a volume to this host's agent and print its NBD URI or socket",
            "volume attach db",
            {name,
             zone,
             tenant,
+            {"--protocol", kOptional, "PROTOCOL", "nbd (default) or vhost-user-blk"},
             {"--read-only", kFlag, "", "Attach a snapshot; NAME is then VOLUME@SNAPSHOT"},
             {"--migrate", kFlag, "",
              "Attach as a live migration's destination; its first write takes over"}}},

@@ -12,6 +12,8 @@ namespace bulkhead {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 2;
+// Release 0.4.0 refuses it, and would otherwise serve NBD on the socket of another protocol.
+constexpr std::uint32_t kProtocolFormatVersion = 4;
 constexpr std::size_t kMaxIdLength = 128;
 
 // Returns the name of the first field that is missing or invalid, or an empty string.
@@ -24,6 +26,7 @@ std::string_view find_invalid_field(const pb::AttachmentDocument& document) {
     return "id";
   }
   if (!std::ranges::all_of(document.socket_name(), absl::ascii_isxdigit)) return "socket_name";
+  if (!pb::AttachmentDocument::Protocol_IsValid(document.protocol())) return "protocol";
   if (document.zone().empty()) return "zone";
   const pb::VolumeConfig& config = document.config();
   if (config.volume_id() == 0) return "config.volume_id";
@@ -58,11 +61,11 @@ Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json) 
         "the attachment is not JSON of the Attachment schema; pass the API's attach reply "
         "unchanged");
   }
-  if (document.format_version() > kExtendedAttachmentVersion) {
+  if (document.format_version() > kProtocolFormatVersion) {
     return make_error(StatusCode::kInvalidArgument,
                       "the attachment has format_version {}, but this program reads only {}; "
                       "upgrade it",
-                      document.format_version(), kExtendedAttachmentVersion);
+                      document.format_version(), kProtocolFormatVersion);
   }
   if (const std::string_view field = find_invalid_field(document); !field.empty()) {
     return make_error(StatusCode::kInvalidArgument,
@@ -77,6 +80,9 @@ std::string format_attachment_document(pb::AttachmentDocument document) {
   document.set_format_version(document.config().has_layout() || document.snapshot_id() != 0
                                   ? kExtendedAttachmentVersion
                                   : kFormatVersion);
+  if (document.protocol() != pb::AttachmentDocument::NBD) {
+    document.set_format_version(kProtocolFormatVersion);
+  }
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
   std::string json;

@@ -35,8 +35,9 @@ class FrontEndConnection {
   virtual void pause_for_suspension() = 0;
   // The connection counts as closed from this call on, and does nothing after it.
   virtual void save_state(PayloadWriter& payloads, SaveCallback on_saved) = 0;
-  // Adds the data that save_state() would add now.
-  virtual void collect_payloads(PayloadWriter& /*payloads*/) const {}
+  // Runs before the pause, while requests are served. It adds the data that save_state() would add
+  // now, and may schedule cleanup tasks, for which the upgrade waits.
+  virtual void prepare_suspension(PayloadWriter& /*payloads*/) const {}
   // Runs once every connection is restored. A request may detect another client's exit, which
   // withdraws the saved writes, and only a restored connection submits its writes again.
   virtual void resume_requests() = 0;

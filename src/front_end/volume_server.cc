@@ -54,7 +54,7 @@ void VolumeServer::drain(Callback on_drained) {
 
 void VolumeServer::collect_payloads(PayloadWriter& payloads) const {
   volume_->collect_payloads(payloads);
-  for (const auto& connection : connections_) connection->collect_payloads(payloads);
+  for (const auto& connection : connections_) connection->prepare_suspension(payloads);
 }
 
 // No successor may follow, so a volume without a waiting write is settled first. One with such a

@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "common/check.h"
-#include "common/types.h"
 
 namespace bulkhead {
 namespace {
@@ -36,8 +35,8 @@ Status send_descriptors(int socket, std::string_view text, std::span<const int> 
   return make_system_error(errno, "cannot send {} file descriptors", descriptors.size());
 }
 
-Result<DescriptorMessage> receive_descriptors(int socket, int flags) {
-  DescriptorMessage result{.text = std::string(4 * kKiB, '\0')};
+Result<DescriptorMessage> receive_descriptors(int socket, int flags, std::size_t max_size) {
+  DescriptorMessage result{.text = std::string(max_size, '\0')};
   ControlBuffer control;
   iovec data{result.text.data(), result.text.size()};
   msghdr message{.msg_iov = &data,

@@ -4,6 +4,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/un.h>
 
@@ -133,6 +134,11 @@ void set_unsent_limit(int socket, double bytes_per_second) {
 void set_reset_on_close(int socket, bool is_enabled) {
   const linger option{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
   ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+}
+
+bool has_socket_peer_closed(int socket) {
+  pollfd request{.fd = socket};
+  return TEMP_FAILURE_RETRY(::poll(&request, 1, 0)) > 0 && (request.revents & POLLHUP) != 0;
 }
 
 bool has_unacknowledged_bytes(int socket) {

@@ -42,6 +42,8 @@ bool can_limit_retransmission_timeout();
 void set_unsent_limit(int socket, double bytes_per_second);
 // Whether closing `socket`, or the death of this process, discards what the peer has not received.
 void set_reset_on_close(int socket, bool is_enabled);
+// Whether the peer can neither send nor receive any more.
+bool has_socket_peer_closed(int socket);
 bool has_unacknowledged_bytes(int socket);
 // A receive also returns 0 after a reset whose error another call has consumed.
 bool has_received_fin(int socket);

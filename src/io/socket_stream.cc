@@ -435,9 +435,7 @@ void SocketStream::finish_release() {
 }
 
 bool SocketStream::has_peer_closed() const {
-  pollfd request{.fd = socket_.get()};
-  return state_ == State::kClosed ||
-         (TEMP_FAILURE_RETRY(::poll(&request, 1, 0)) > 0 && (request.revents & POLLHUP) != 0);
+  return state_ == State::kClosed || has_socket_peer_closed(socket_.get());
 }
 
 void SocketStream::start_lingering() {

@@ -121,7 +121,7 @@ void ServerConnection::pause_for_suspension() {
   set_paused(true);
 }
 
-void ServerConnection::collect_payloads(PayloadWriter& payloads) const {
+void ServerConnection::prepare_suspension(PayloadWriter& payloads) const {
   for (const Buffer& output : stream_->list_unsent_buffers()) payloads.add_payload(output);
 }
 

@@ -37,7 +37,7 @@ class ServerConnection final : public FrontEndConnection, private MemoryAccount:
   void pause_for_suspension() override;
   void save_state(PayloadWriter& payloads, SaveCallback on_saved) override;
   // Adds the unsent replies.
-  void collect_payloads(PayloadWriter& payloads) const override;
+  void prepare_suspension(PayloadWriter& payloads) const override;
   // Call it after the volume has been resumed.
   void restore_state(const pb::SavedConnection& saved, const PayloadReader& payloads);
   void resume_requests() override { advance(); }

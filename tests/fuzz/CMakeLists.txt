@@ -17,6 +17,7 @@ endfunction()
 
 bulkhead_add_fuzzer(disk_records 20000 bulkhead_storage)
 bulkhead_add_fuzzer(nbd_connection 20000 bulkhead_nbd bulkhead_sim)
+bulkhead_add_fuzzer(vhost_user_connection 3000 bulkhead_vhost_user)
 bulkhead_add_fuzzer(frames 20000 bulkhead_io)
 bulkhead_add_fuzzer(node_messages 5000 bulkhead_server bulkhead_client bulkhead_sim)
 target_sources(fuzz_node_messages PRIVATE ../unit/server/scripted_zone.cc)

@@ -19,6 +19,8 @@ PROGRAM_PATHS = ("/bin/busybox", "/sbin/nbd-client", "/usr/bin/socat")
 CONSOLE_TIMEOUT_SECONDS = 180
 # With TCG, a migration in QEMU before 9.0 can miss writes to a memory of a multiple of 256 KiB.
 MEMORY_SIZE = "262152K"
+# Without init_on_alloc, only the disk's server marks the pages of a read as changed in a migration.
+KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests init_on_alloc=0"
 
 
 def download_package(directory: Path) -> Path:
@@ -80,8 +82,7 @@ class LinuxGuest:
             ["qemu-system-x86_64", "-accel", "tcg", "-m", MEMORY_SIZE, "-nodefaults",
              "-no-reboot", "-display", "none", "-serial", "stdio",
              "-kernel", KERNEL_DIRECTORY / "vmlinuz", "-initrd", build_initramfs(directory),
-             "-append", "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests",
-             *qemu_options],
+             "-append", KERNEL_OPTIONS, *qemu_options],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 
     def __enter__(self) -> "LinuxGuest":

@@ -19,7 +19,7 @@ std::filesystem::path get_path(const std::string& directory, std::uint64_t numbe
   attachment.mutable_config()->set_attachment_number(number);
   attachment.mutable_config()->set_attachment_secret(secret);
   attachment.set_socket_name(derive_socket_name(attachment));
-  return get_nbd_socket_path(directory, attachment);
+  return get_socket_path(directory, attachment);
 }
 
 TEST(SocketPathTest, EachAttachmentHasItsOwnPath) {
@@ -30,8 +30,8 @@ TEST(SocketPathTest, EachAttachmentHasItsOwnPath) {
 
 TEST(SocketPathTest, StateOfVersion1KeepsItsPath) {
   const pb::AttachmentDocument attachment = make_version_1_attachment(kVolumeId);
-  EXPECT_EQ(get_nbd_socket_path("/run", attachment), fmt::format("/run/{}.sock", kVolumeId));
-  EXPECT_EQ(get_nbd_socket_path("/" + std::string(84, 'd'), attachment).filename(),
+  EXPECT_EQ(get_socket_path("/run", attachment), fmt::format("/run/{}.sock", kVolumeId));
+  EXPECT_EQ(get_socket_path("/" + std::string(84, 'd'), attachment).filename(),
             "2597da0e182206bd.sock");
 }
 
@@ -39,7 +39,7 @@ TEST(SocketPathTest, EveryAcceptedDirectoryGivesPathsWithinTheKernelLimit) {
   for (std::string directory = "/d"; directory.size() <= 85; directory += 'd') {
     EXPECT_TRUE(check_socket_directory(directory).ok());
     EXPECT_LE(get_path(directory, 1, "a").native().size(), 107);
-    EXPECT_LE(get_nbd_socket_path(directory, make_version_1_attachment(kVolumeId)).native().size(),
+    EXPECT_LE(get_socket_path(directory, make_version_1_attachment(kVolumeId)).native().size(),
               107);
   }
   EXPECT_THAT(get_message(check_socket_directory("/" + std::string(87, 'd'))),
@@ -47,7 +47,7 @@ TEST(SocketPathTest, EveryAcceptedDirectoryGivesPathsWithinTheKernelLimit) {
 }
 
 TEST(SocketPathTest, NoIdNamesTheControlSocket) {
-  EXPECT_NE(get_nbd_socket_path("/run", make_version_1_attachment("control")), "/run/control.sock");
+  EXPECT_NE(get_socket_path("/run", make_version_1_attachment("control")), "/run/control.sock");
 }
 
 TEST(SocketPathTest, UriEscapesThePath) {

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "vhost_user/descriptor_chain.h"
+
+namespace bulkhead::vhost_user {
+
+// The requests of one queue that the server has taken and not answered, in the layout that the
+// protocol suggests. The client keeps it for the next server, and could change it.
+struct InFlightTable {
+  struct Entry {
+    std::uint8_t is_in_flight;
+    std::array<std::uint8_t, 5> padding;
+    std::uint16_t next;
+    std::uint64_t order_number;
+  };
+
+  std::uint64_t features;
+  std::uint16_t version;
+  std::uint16_t entry_count;
+  std::uint16_t last_answered_head;
+  std::uint16_t used_index;
+  std::array<Entry, kMaxQueueSize> entries;
+};
+
+// The device's side of a virtqueue. After a crash at any instruction, the next ring on the same
+// memory takes each unanswered request again, and no answered one. It does no I/O.
+class SplitRing {
+ public:
+  SplitRing(GuestMemory& memory, InFlightTable& in_flight, std::uint32_t size, bool has_event_index)
+      : memory_(memory), in_flight_(in_flight), size_(size), has_event_index_(has_event_index) {}
+
+  // Call it first, and after each change of the memory's regions. After an error, call no other
+  // function but get_used_index().
+  Status locate_rings(const QueueAddresses& addresses);
+
+  // Returns the requests that an earlier server has not answered, and then new ones if
+  // `takes_new_requests`. Once the result is empty, the driver kicks for the next one.
+  Result<std::optional<DescriptorChain>> take_request(bool takes_new_requests);
+  void answer_request(std::uint16_t head, std::uint32_t written_size);
+  // Whether the driver wants an interrupt for the answers since the previous call.
+  bool check_interrupt();
+
+  [[nodiscard]] bool has_inherited_requests() const { return !inherited_heads_.empty(); }
+  [[nodiscard]] std::uint16_t get_used_index() const { return used_index_; }
+
+ private:
+  void recover_requests();
+  bool has_available_request();
+  void log_used_ring();
+
+  GuestMemory& memory_;
+  InFlightTable& in_flight_;
+  const std::uint32_t size_;
+  const bool has_event_index_;
+
+  std::span<Descriptor> descriptors_;
+  // Each has its flags, its index, its entries, and the other side's event index.
+  std::span<std::uint16_t> available_;
+  std::span<std::uint16_t> used_;
+  std::optional<std::uint64_t> used_log_address_;
+
+  std::uint16_t available_index_ = 0;  // Of the next new request.
+  std::uint16_t used_index_ = 0;
+  std::uint16_t checked_used_index_ = 0;
+  std::uint64_t next_order_number_ = 0;
+  std::vector<std::uint16_t> inherited_heads_;  // The oldest is last.
+};
+
+}  // namespace bulkhead::vhost_user

@@ -1,0 +1,139 @@
+"""A Linux guest in QEMU on a volume, through vhost-user-blk."""
+
+import contextlib
+import tempfile
+from pathlib import Path
+
+from harness import MIB, connect_nbd, read_range, wait_until
+from harness.linux_guest import MEMORY_SIZE, LinuxGuest
+from test_live_migration import call_qmp
+from test_qemu_guest import VERIFY_FILES, WRITE_ROUND, check_file_system, create_file_system
+from test_vhost_user import attach_socket
+
+# Each round also reads the latest files from the volume.
+VERIFYING_LOOP = (
+    f"while [ ! -e /stop ]; do {WRITE_ROUND.replace('256k', '32k')} && echo 1 > "
+    "/proc/sys/vm/drop_caches && tail -n 8 /mnt/checksums | md5sum -cs || touch /failure; "
+    "rm -f /mnt/$((round - 200)); sed -i \"/mnt.$((round - 200))$/d\" /mnt/checksums; "
+    "touch /progress; done &")
+# At almost any moment, the page cache has data that the agent has written and nobody has checked.
+CACHING_LOOP = (
+    "head -c 4m /dev/urandom > /mnt/large && md5sum /mnt/large > /large.md5 && sync; "
+    "while [ ! -e /stop ]; do echo 1 > /proc/sys/vm/drop_caches && cat /mnt/large > /dev/null && "
+    "sleep 0.1 && md5sum -cs /large.md5 || touch /failure; done &")
+
+
+def list_device_options(socket_path):
+    """Those of docs/vhost-user-blk.md."""
+    return ["-smp", "2", "-machine", "memory-backend=memory",
+            "-object", f"memory-backend-memfd,id=memory,size={MEMORY_SIZE},share=on",
+            "-chardev", f"socket,id=db,path={socket_path},reconnect=1",
+            "-device", "vhost-user-blk-pci,chardev=db"]
+
+
+def attach_file_system(cluster, directory):
+    create_file_system(cluster, "data", directory)
+    cluster.cli.run("volume", "detach", "data")
+    return attach_socket(cluster.cli, "data")
+
+
+def wait_for_rounds(guest):
+    for _ in range(2):
+        guest.run_command("rm -f /progress; until [ -e /progress ]; do sleep 0.1; done")
+
+
+def finish_load(guest):
+    guest.run_command("touch /stop; wait; [ ! -e /failure ]")
+    assert guest.run_command(VERIFY_FILES).count("OK") >= 8
+    guest.run_command("umount /mnt && ! dmesg | grep -i -E 'I/O error|not a head|EXT4-fs error'")
+
+
+def check_volume(cluster, directory):
+    cluster.cli.run("volume", "detach", "data")
+    check_file_system(cluster.attach_volume("data"), directory)
+
+
+def test_guest_sees_no_error_through_a_failover_a_crash_an_upgrade_and_a_snapshot(
+        cluster, tmp_path):
+    with LinuxGuest(tmp_path, list_device_options(attach_file_system(cluster, tmp_path))) as guest:
+        assert guest.run_command("ls /sys/block/vda/mq").split() == ["0", "1"]
+        guest.run_command(f"mount /dev/vda /mnt; {VERIFYING_LOOP}")
+        wait_for_rounds(guest)
+        cluster.set_budget("0")
+        primary = cluster.wait_for_health("data")["primary"]
+        cluster.kill_processes(primary)
+        wait_until(lambda: cluster.get_recovery_status()["waiting_writer_count"], "a write waits",
+                   120)
+        # These are answered before the write, on each queue.
+        read_twice = ("for mask in 1 2; do taskset $mask dd if=/dev/vda of=/dev/null bs=4096 "
+                      "skip=8000 count=3 iflag=direct; done")
+        guest.run_command(read_twice)
+        cluster.restart_processes("agent-1")
+        guest.run_command(read_twice)
+        cluster.kill_processes("agent-1")
+        cluster.start_processes("agent-1")
+        cluster.set_budget("20%")
+        cluster.start_processes(primary)
+        wait_for_rounds(guest)
+
+        for _ in range(3):
+            cluster.restart_processes("agent-1")
+            cluster.kill_processes("agent-1")
+            cluster.start_processes("agent-1")
+            wait_for_rounds(guest)
+        cluster.wait_for_health("data")
+        cluster.cli.run("snapshot", "create", "data@loaded")
+        cluster.cli.run("volume", "resize", "data", "--size", "48MiB")
+        guest.run_command("until [ $(cat /sys/block/vda/size) = 98304 ]; do sleep 0.1; done")
+        finish_load(guest)
+        guest.run_command("dd if=/dev/urandom of=/dev/vda bs=1M seek=40 count=2 oflag=direct")
+        guest.run_command(f"blkdiscard -o {40 * MIB} -l {MIB} /dev/vda")
+    check_volume(cluster, tmp_path)
+    content = read_range(connect_nbd(cluster.attach_volume("data")), 2 * MIB, 40 * MIB)
+    assert content[:MIB] == bytes(MIB) != content[MIB:]
+
+
+def test_guest_survives_a_failed_migration_and_two_finished_ones(start_cluster, tmp_path):
+    cluster = start_cluster(agents=2)
+    clis = [cluster.cli, cluster.create_cli_for_agent("agent-2")]
+
+    def start_qemu(name, socket_path, *options):
+        (tmp_path / name).mkdir()
+        return stack.push(LinuxGuest(tmp_path / name, [
+            *list_device_options(socket_path), *options,
+            "-qmp", f"unix:{socket_directory / name},server=on,wait=off"]))
+
+    def migrate_guest(source_name, name, cli):
+        socket_path = attach_socket(cli, "data", "--migrate")
+        guest = start_qemu(name, socket_path, "-S", "-incoming", "defer")
+        channel = f"unix:{socket_directory}/{name}-memory"
+        call_qmp(socket_directory / name, "migrate-incoming", uri=channel)
+        call_qmp(socket_directory / source_name, "migrate", uri=channel)
+        cluster.restart_processes("agent-1", "agent-2")
+        wait_until(lambda: call_qmp(socket_directory / name, "query-status")["status"] == "paused",
+                   "the memory is copied", 180)
+        return guest
+
+    with contextlib.ExitStack() as stack:
+        socket_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        name, guest = "first", start_qemu("first", attach_file_system(cluster, tmp_path))
+        guest.finish_command()
+        guest.run_command(f"mount /dev/vda /mnt; {CACHING_LOOP}")
+        guest.run_command(VERIFYING_LOOP.replace("echo 1 > /proc/sys/vm/drop_caches && ", ""))
+        wait_for_rounds(guest)
+
+        migrate_guest(name, "failed", clis[1]).qemu.kill()
+        clis[0].run("volume", "hand-back", "data")
+        call_qmp(socket_directory / name, "cont")
+        wait_for_rounds(guest)
+
+        for next_name, index in (("second", 1), ("third", 0)):
+            next_guest = migrate_guest(name, next_name, clis[index])
+            call_qmp(socket_directory / next_name, "cont")
+            wait_for_rounds(next_guest)
+            guest.qemu.kill()
+            guest.qemu.wait()
+            clis[1 - index].run("volume", "detach", "data")
+            name, guest = next_name, next_guest
+        finish_load(guest)
+    check_volume(cluster, tmp_path)
