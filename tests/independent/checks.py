@@ -7,8 +7,8 @@ from collections.abc import Iterator
 
 from independent.linearizability import find_register_violations, find_torn_blocks
 from independent.record import (
-    ABANDONED, DISCONNECTED, UPDATE_KINDS, ApiCall, Interval, Kind, Membership, Operation, Record,
-    VolumeHistory)
+    ABANDONED, DEVICE_ERROR, DISCONNECTED, UPDATE_KINDS, ApiCall, Interval, Kind, Membership,
+    Operation, Record, VolumeHistory)
 
 API_LATENCY_LIMIT_SECONDS = 0.2
 RECOVERY_TIMEOUT_SECONDS = 90.0
@@ -140,7 +140,7 @@ def is_error_documented(record: Record, history: VolumeHistory, operation: Opera
             for migration in history.migrations)
     if any(fence.covers_operation(operation) and fence.start < operation.end
            for fence in history.fences):
-        return operation.error in ("EPERM", DISCONNECTED)
+        return operation.error in ("EPERM", DEVICE_ERROR, DISCONNECTED)
     # A client notices a closed connection only when it is next scheduled.
     return operation.error == DISCONNECTED and overlaps_disruption(
         record, "agent", operation.start - 1.0, operation.end)

@@ -1,4 +1,4 @@
-"""An NBD client process that sends random overlapping requests and records the replies."""
+"""A client process that sends random overlapping requests and records the replies."""
 
 import errno
 import itertools
@@ -60,7 +60,7 @@ def connect_to_export(uri: str) -> Any:
 class Client:
     """Controls one client process."""
 
-    def __init__(self, options: ClientOptions) -> None:
+    def __init__(self, options: ClientOptions, workload_class: type["Workload"]) -> None:
         self.options = options
         self._should_stop = CONTEXT.RawValue("b", 0)
         # For each kind, the latest start of a request that has succeeded. Then the same for the
@@ -70,8 +70,8 @@ class Client:
         self._should_reconnect = CONTEXT.RawValue("b", 0)
         self._process = CONTEXT.Process(
             target=run_workload, daemon=True,
-            args=(options, self._should_stop, self._success_starts, self._scan_count,
-                  self._should_reconnect))
+            args=(workload_class, options, self._should_stop, self._success_starts,
+                  self._scan_count, self._should_reconnect))
         self._process.start()
 
     def has_succeeded_since(self, kind: Kind, start: float) -> bool:
@@ -100,6 +100,8 @@ class Client:
 
 
 class Workload:
+    """It uses NBD."""
+
     def __init__(self, options: ClientOptions, success_starts: Any) -> None:
         self.options = options
         self.layout = options.layout
@@ -113,6 +115,7 @@ class Workload:
         self.last_send_times = {False: 0.0, True: 0.0}
         self.scan_requests: list[tuple[Kind, int, int]] = []
         self.unanswered_updates: list[Operation] = []
+        self.is_draining = False
 
     def queue_scan(self, kind: Kind) -> None:
         step = SCAN_BLOCK_COUNT * self.layout.cells_per_block
@@ -163,6 +166,10 @@ class Workload:
         self.operations.append(operation)
         self.pending[id(operation)] = operation
         self.last_send_times[kind in UPDATE_KINDS] = operation.start
+        self.submit_operation(operation, offset, data)
+
+    def submit_operation(self, operation: Operation, offset: int, data: bytearray) -> None:
+        kind, length = operation.kind, len(data)
 
         def handle_reply(error: Any) -> int:
             self.complete_operation(operation, error.value, data)
@@ -246,9 +253,9 @@ class Workload:
             by_descriptor[descriptor].poll(0)
 
 
-def run_workload(options: ClientOptions, should_stop: Any, success_starts: Any,
-                 scan_count: Any, should_reconnect: Any) -> None:
-    workload = Workload(options, success_starts)
+def run_workload(workload_class: type[Workload], options: ClientOptions, should_stop: Any,
+                 success_starts: Any, scan_count: Any, should_reconnect: Any) -> None:
+    workload = workload_class(options, success_starts)
     workload.queue_scan(Kind.READ)
     if options.should_fill:
         workload.queue_scan(Kind.WRITE)
@@ -269,14 +276,15 @@ def run_workload(options: ClientOptions, should_stop: Any, success_starts: Any,
                 for _ in range(burst_size):
                     workload.send_next_request()
             workload.poll_connections(max(0.0, next_burst_time - time.monotonic()))
-        except nbd.Error:
+        except (nbd.Error, OSError):
             workload.abandon_connections()
             time.sleep(0.05)
+    workload.is_draining = True
     deadline = time.monotonic() + DRAIN_TIMEOUT_SECONDS
     try:
         while workload.pending and time.monotonic() < deadline:
             workload.poll_connections(0.1)
-    except nbd.Error:
+    except (nbd.Error, OSError):
         pass  # The pending operations are recorded as disconnected, and judged by the checks.
     workload.abandon_connections()
     options.output_path.write_bytes(pickle.dumps(workload.operations))

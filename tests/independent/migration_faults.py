@@ -11,7 +11,7 @@ from independent.faults import (
     Episode, Fault, accept_rebuild, back_up_etcd_at_random, flap_process, get_other_agent,
     lose_etcd, prepare_etcd_loss, run_with_flaps)
 from independent.record import Fence, Kind, Migration
-from independent.testbed import Testbed, Volume, log_event
+from independent.testbed import NBD, Testbed, Volume, log_event
 
 
 def wait_for_success(volume: Volume, kind: Kind) -> None:
@@ -30,11 +30,13 @@ def migrate_volume(testbed: Testbed, source: Volume, generator: random.Random,
     history = testbed.record.volumes[source.id]
     ending = generator.choice(("detach", "hand_back", "hand_back", "fence_source"))
     testbed.record.fault_names.append(f"migrate_and_{ending}")
-    migration = Migration(source.attachment, ending != "detach" and generator.random() < 0.6)
+    # A client that repeats its writes must complete them before the handover, as QEMU does.
+    migration = Migration(source.attachment, ending != "detach" and generator.random() < 0.6
+                          and source.protocol == NBD)
     log_event(f"migrate {source.id} from {source.agent}, then {ending}: {migration}")
     history.migrations.append(migration)
     agent = get_other_agent(source)
-    uri = cluster.run_client("volume", "attach", source.id, "--migrate", agent=agent)["nbd_uri"]
+    uri = testbed.request_export(source, agent, "--migrate")
     reader, writer = (replace(source, agent=agent, uri=uri, client=None, is_destination=True)
                       for _ in range(2))
     fault_phase = generator.randrange(2)

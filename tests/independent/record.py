@@ -9,6 +9,7 @@ ZERO_VALUE = 0
 CORRUPT_VALUE = -1
 DISCONNECTED = "disconnected"
 ABANDONED = "abandoned"
+DEVICE_ERROR = "device error"  # The only error of virtio-blk.
 
 
 class Kind(Enum):
@@ -28,8 +29,8 @@ class Operation:
     """An NBD request and its reply.
 
     `values` has one entry per cell: the id of the write whose data was sent or returned.
-    `error` is None, an errno name, DISCONNECTED if the agent closed the connection before its
-    reply, or ABANDONED if the client did.
+    `error` is None, an errno name, DEVICE_ERROR, DISCONNECTED if the agent closed the connection
+    before its reply, or ABANDONED if the client did.
     """
 
     kind: Kind

@@ -19,6 +19,7 @@ from independent.commit_observer import CommitObserver
 from independent.disk_faults import DISK_EPISODES
 from independent.faults import PROCESS_EPISODES, Episode
 from independent.former_member_faults import FORMER_MEMBER_EPISODES
+from independent.front_end_faults import FRONT_END_EPISODES
 from independent.migration_faults import MIGRATION_EPISODES
 from independent.network_faults import NETWORK_EPISODES
 from independent.record import Interval, Record
@@ -30,7 +31,8 @@ from independent.writer_faults import WRITER_EPISODES
 
 ROOTLESS_EPISODES = (
     PROCESS_EPISODES | AVAILABILITY_EPISODES | API_EPISODES | WRITER_EPISODES
-    | FORMER_MEMBER_EPISODES | MIGRATION_EPISODES | SEGMENT_EPISODES | SNAPSHOT_EPISODES)
+    | FORMER_MEMBER_EPISODES | MIGRATION_EPISODES | SEGMENT_EPISODES | SNAPSHOT_EPISODES
+    | FRONT_END_EPISODES)
 EPISODES = ROOTLESS_EPISODES | NETWORK_EPISODES | DISK_EPISODES
 
 

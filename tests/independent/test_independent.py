@@ -115,6 +115,12 @@ def test_promises_hold_for_migrations_and_snapshot_trees(tmp_path):
     assert record.comparisons
 
 
+def test_promises_hold_through_vhost_user_blk(tmp_path):
+    options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, zone_count=1,
+                         requests_per_second=100)
+    assert check_record(run_episodes(options, ["vhost_user", "vhost_user_migration"])) == {}
+
+
 # Without `make build-releases` the list is empty, and the test is skipped.
 @pytest.mark.parametrize("previous_program", RELEASED_PROGRAMS,
                          ids=[path.parent.name for path in RELEASED_PROGRAMS])

@@ -13,11 +13,12 @@ from pathlib import Path
 from typing import Any
 
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
-from independent.client import Client, ClientOptions
+from independent.client import Client, ClientOptions, Workload
 from independent.cluster import AGENTS, API, ApiConnection, Cluster, CommandError, wait_until
 from independent.layout import BLOCK_LAYOUT, BLOCK_SIZE, SECTOR_LAYOUT, UNALIGNED_LAYOUT, Layout
 from independent.record import (
     ApiCall, KeptCopy, Kind, Membership, Operation, Outcome, Record, ServicePeriod, VolumeHistory)
+from independent.vhost_user_workload import VhostUserWorkload
 from scenarios.resources import set_session_niceness
 
 MIB = 1 << 20
@@ -29,6 +30,7 @@ SEGMENT_SIZE = MIB
 # Each has a boundary between segments, and a resize of the last two adds a segment.
 SEGMENTED_VOLUME_SHAPES = ((BLOCK_LAYOUT, 16 * MIB, 6), (BLOCK_LAYOUT, 4 * MIB, 48),
                            (SECTOR_LAYOUT, 2 * MIB, 6), (UNALIGNED_LAYOUT, 2 * MIB - BLOCK_SIZE, 6))
+NBD, VHOST_USER_BLK = "nbd", "vhost-user-blk"
 ZONE = "a"
 HEALTHY_ZONE = "b"
 # Of the healthy zone, the API and its probe, which would share no host with the faulty zone.
@@ -55,6 +57,7 @@ class Volume:
     uri: str = ""
     client: Client | None = None
     is_destination: bool = False  # Of a live migration.
+    protocol: str = NBD  # With another one, `uri` is the path of its socket.
 
 
 class Testbed:
@@ -88,9 +91,14 @@ class Testbed:
         self.attach_volume(volume)
         self.start_client(volume, should_fill=True)
 
+    def request_export(self, volume: Volume, agent: str, *options: str) -> str:
+        if volume.protocol != NBD:  # The previous release lacks the option.
+            options += ("--protocol", volume.protocol)
+        reply = self.cluster.run_client("volume", "attach", volume.id, *options, agent=agent)
+        return str(reply["nbd_uri" if volume.protocol == NBD else "vhost_user_socket"])
+
     def attach_volume(self, volume: Volume) -> None:
-        volume.uri = self.cluster.run_client(
-            "volume", "attach", volume.id, agent=volume.agent)["nbd_uri"]
+        volume.uri = self.request_export(volume, volume.agent)
         volume.attachment += 1
 
     def start_client(self, volume: Volume, should_fill: bool = False,
@@ -100,7 +108,8 @@ class Testbed:
             index, self.seed * 1000 + index, volume.uri, volume.attachment, volume.layout,
             volume.size_bytes, self.requests_per_second, volume.queue_depth, should_fill,
             self.cluster.directory / f"client-{index}.pickle", is_read_only, volume.is_destination,
-            self.record.volumes[volume.id].cells_per_segment))
+            self.record.volumes[volume.id].cells_per_segment),
+            Workload if volume.protocol == NBD else VhostUserWorkload)
 
     def stop_client(self, volume: Volume) -> None:
         client, volume.client = volume.client, None
