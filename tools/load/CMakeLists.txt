@@ -1,7 +1,7 @@
 pkg_check_modules(libnbd REQUIRED IMPORTED_TARGET libnbd)
 
 bulkhead_add_component(load
-  DEPENDS bulkhead_client bulkhead_io nlohmann_json::nlohmann_json PkgConfig::libnbd
+  DEPENDS bulkhead_vhost_user nlohmann_json::nlohmann_json PkgConfig::libnbd
   TEST_DEPENDS bulkhead_sim)
 target_include_directories(bulkhead_load PUBLIC ${PROJECT_SOURCE_DIR})
 

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/file_descriptor.h"
+#include "tools/load/read_write_volume.h"
 
 namespace bulkhead::load {
 namespace {
@@ -15,12 +16,11 @@ namespace {
 using NbdHandle = std::unique_ptr<nbd_handle, decltype(&nbd_close)>;
 
 // libnbd's handles are thread-safe: the loop submits commands, and a thread polls the socket.
-class LibnbdVolume final : public AttachedVolume {
+class LibnbdVolume final : public ReadWriteVolume {
  public:
   LibnbdVolume(EventLoop& loop, NbdHandle handle, FileDescriptor wakeup)
-      : loop_(loop),
+      : ReadWriteVolume(loop, nbd_get_size(handle.get())),
         handle_(std::move(handle)),
-        size_(nbd_get_size(handle_.get())),
         wakeup_(std::move(wakeup)),
         thread_([this](const std::stop_token& stop) { poll_socket(stop); }) {}
 
@@ -43,15 +43,6 @@ class LibnbdVolume final : public AttachedVolume {
                    make_completion(std::move(on_written)), 0);
     wake_if_sending();
   }
-
-  void write_zeros(ByteRange, WriteCallback on_done) override { refuse(std::move(on_done)); }
-  void get_block_status(ByteRange, BlockStatusCallback on_done) override {
-    refuse(std::move(on_done));
-  }
-  // The load waits for all its requests.
-  void settle_requests(Callback on_settled) override { loop_.post(std::move(on_settled)); }
-  [[nodiscard]] bool overlaps_pending_write(ByteRange) const override { return true; }
-  [[nodiscard]] std::uint64_t get_size() const override { return size_; }
 
  private:
   struct Command {
@@ -77,13 +68,6 @@ class LibnbdVolume final : public AttachedVolume {
     };
     return {record_result, std::make_unique<Command>(Command{loop_, std::move(on_done)}).release(),
             post_result};
-  }
-
-  template <typename Function>
-  void refuse(Function on_done) {
-    loop_.post([on_done = std::move(on_done)]() mutable {
-      on_done(absl::UnimplementedError("the load sends only reads and writes"));
-    });
   }
 
   [[nodiscard]] bool is_sending() const {
@@ -113,9 +97,7 @@ class LibnbdVolume final : public AttachedVolume {
     }
   }
 
-  EventLoop& loop_;
   NbdHandle handle_;
-  std::uint64_t size_;
   FileDescriptor wakeup_;
   std::jthread thread_;
 };

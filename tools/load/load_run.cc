@@ -12,6 +12,7 @@
 #include "security/crypto.h"
 #include "tools/load/libnbd_volume.h"
 #include "tools/load/report.h"
+#include "tools/load/vhost_user_volume.h"
 #include "tools/load/volume_list.h"
 
 namespace bulkhead::load {
@@ -43,7 +44,10 @@ Result<TenantVolume> open_tenant_volume(Worker& worker, const VolumeSpec& spec,
                                         const RunOptions& options, std::uint64_t run_id) {
   std::unique_ptr<AttachedVolume> device;
   if (!spec.attachment) {
-    BULKHEAD_ASSIGN_OR_RETURN(connected, connect_libnbd_volume(*worker.loop, spec.nbd_uri));
+    BULKHEAD_ASSIGN_OR_RETURN(connected,
+                              spec.nbd_uri.empty()
+                                  ? connect_vhost_user_volume(*worker.loop, spec.vhost_user_socket)
+                                  : connect_libnbd_volume(*worker.loop, spec.nbd_uri));
     device = std::move(connected);
   } else if (worker.client) {
     device = worker.client->open_volume(*spec.attachment);

@@ -30,7 +30,8 @@ void add_options(CLI::App& app, RunOptions& options) {
   DriverOptions& driver = options.driver;
   Workload& workload = driver.workload;
   app.option_defaults()->always_capture_default();
-  app.add_option("--volumes", options.volume_file, "JSON lines: attach replies or {\"nbd_uri\"}")
+  app.add_option("--volumes", options.volume_file,
+                 "JSON lines: attach replies of the API or the CLI")
       ->required();
   app.add_option("--tls-directory", options.tls_directory, "An agent's three PEM files");
   app.add_flag_callback(

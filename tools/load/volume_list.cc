@@ -21,7 +21,8 @@ Result<VolumeSpec> parse_volume(const std::string& line, std::vector<std::string
   try {
     const auto fields = nlohmann::json::parse(line);
     spec.nbd_uri = fields.value("nbd_uri", "");
-    spec.name = fields.value("id", spec.nbd_uri);
+    spec.vhost_user_socket = fields.value("vhost_user_socket", "");
+    spec.name = fields.value("id", spec.nbd_uri + spec.vhost_user_socket);
     spec.weight = fields.value("weight", kNoWeight);
     if (fields.contains("prefill_bytes")) spec.prefill_size = fields["prefill_bytes"];
     group = fields.value("group", "all");
@@ -30,7 +31,7 @@ Result<VolumeSpec> parse_volume(const std::string& line, std::vector<std::string
   }
   spec.group_index = std::ranges::find(groups, group) - groups.begin();
   if (spec.group_index == groups.size()) groups.push_back(group);
-  if (spec.nbd_uri.empty()) {
+  if (spec.nbd_uri.empty() && spec.vhost_user_socket.empty()) {
     BULKHEAD_ASSIGN_OR_RETURN(document, parse_attachment_document(line));
     spec.attachment = to_volume_attachment(document);
   }

@@ -16,6 +16,7 @@ struct VolumeSpec {
   // Exactly one of these is set.
   std::optional<VolumeAttachment> attachment;
   std::string nbd_uri;
+  std::string vhost_user_socket;
   double weight = 0;  // The volume's share of the arrivals; the weights add up to 1 or are all 0.
   std::optional<std::uint64_t> prefill_size;
 };
