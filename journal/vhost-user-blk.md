@@ -17,8 +17,15 @@ completed reads, the write never completes. So the protocol is written here from
 **The available index is computed, not taken from the client.** After a disconnection QEMU offers the used index as the base, which is wrong
 whenever requests completed out of order. Each request that was taken is either answered or marked in the in-flight table, so their sum is right.
 
+**The used ring lists the requests in flight too.** QEMU keeps the in-flight table across a reconnection, but not across a migration, and it
+does migrate a guest whose disk is disconnected. An operator who evacuates a host with a dead agent would get a destination that repeats answered
+requests from freed descriptors and drops the stalled one. I first only documented that. Reordering the available ring would fix it, but the device must not
+write there. The used ring's next entries belong to the device, the driver has always read their old content, and they migrate with the guest. So each
+taken request is written there with a mark, and an answer swaps its entry to the front. The list cannot replace the table, because the last store of
+an answer erases the mark before the index moves. A crash within those few instructions, followed by a migration before any agent returns, remains uncovered.
+
 **An upgrade replays messages.** The connection keeps the latest message of each kind with its descriptors, and the next process handles them
-again. A saved structure of the device would have needed a second parser, and its own checks. A client without an in-flight file gets a private one.
+again. A saved structure of the device would have needed a second parser, and its own checks.
 Closing the connection and letting QEMU reconnect would have been less code, but pauses the guest for a second.
 
 **SIGBUS is handled, and seals are not required.** `F_SEAL_SHRINK` would exclude files in hugetlbfs and tmpfs, and a sealed file of huge pages

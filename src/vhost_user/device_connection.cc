@@ -301,7 +301,6 @@ Status DeviceConnection::apply_queue_setting(const Message& message, std::uint32
     if (type == kSetQueueCall) queues_.set_queue_call(queue_index, event);
     if (type != kSetQueueKick) return {};
     if (event == nullptr) return absl::UnimplementedError("a queue needs a kick descriptor");
-    if (!queues_.has_in_flight_file()) BULKHEAD_RETURN_IF_ERROR(create_private_in_flight_file());
     queues_.set_queue_kick(queue_index, std::move(event));
     return {};
   }
@@ -330,14 +329,6 @@ Status DeviceConnection::map_memory(const Message& message) {
   BULKHEAD_RETURN_IF_ERROR(memory_.map_regions(regions, message.descriptors));
   queues_.relocate_rings();
   return {};
-}
-
-// A client that keeps no such file cannot reconnect, but its requests survive an upgrade.
-Status DeviceConnection::create_private_in_flight_file() {
-  InFlightFile layout{.queue_count = kMaxQueueCount};
-  BULKHEAD_ASSIGN_OR_RETURN(file, create_in_flight_file(layout));
-  return store_setting({encode_message(kSetInFlightFile, 0, encode_values(layout)),
-                        {share_client_descriptor(std::move(file))}});
 }
 
 void DeviceConnection::save_state(PayloadWriter&, SaveCallback on_saved) {

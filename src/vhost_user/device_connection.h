@@ -58,7 +58,6 @@ class DeviceConnection final : public ResendingConnection {
   Status apply_device_setting(const Message& message);
   Status apply_queue_setting(const Message& message, std::uint32_t queue_index);
   Status map_memory(const Message& message);
-  Status create_private_in_flight_file();
   void remove_setting(MessageType type, std::uint32_t queue_index);
 
   std::shared_ptr<FileDescriptor> socket_;  // Its unread messages hold descriptors too.

@@ -154,16 +154,20 @@ void QueueSet::start_queues() {
   for (auto& [index, queue] : queues_) start_queue(queue);
 }
 
+InFlightTable& QueueSet::get_in_flight_table(Queue& queue) {
+  if (in_flight_ && queue.index < in_flight_->get_bytes().size() / sizeof(InFlightTable)) {
+    return reinterpret_cast<InFlightTable*>(in_flight_->get_bytes().data())[queue.index];
+  }
+  queue.private_table = std::make_unique<InFlightTable>();
+  return *queue.private_table;
+}
+
 // It waits for no kick, since an earlier server may have consumed that.
 void QueueSet::start_queue(Queue& queue) {
   if (!is_running_ || !memory_.is_ready() || !queue.kick || !queue.addresses) return;
   if (!queue.ring && (queue.is_stopping || may_take_new_requests(queue))) {
-    const std::span tables = in_flight_->get_bytes();
-    if (queue.index >= tables.size() / sizeof(InFlightTable)) {
-      return mark_corrupted(queue, absl::InvalidArgumentError("it has no in-flight table"));
-    }
-    queue.ring.emplace(memory_, reinterpret_cast<InFlightTable*>(tables.data())[queue.index],
-                       queue.size, (features_ & kFeatureEventIndex) != 0);
+    queue.ring.emplace(memory_, get_in_flight_table(queue), queue.size,
+                       (features_ & kFeatureEventIndex) != 0);
     locate_rings(queue);
     queue.call.send_signal();
   }

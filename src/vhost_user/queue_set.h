@@ -28,7 +28,6 @@ class QueueSet {
   Status set_queue_size(std::uint32_t index, std::uint32_t size);
   void set_queue_addresses(const QueueAddresses& addresses);
   void set_queue_base(std::uint32_t index, std::uint16_t base) { get_queue(index).base = base; }
-  // Requires has_in_flight_file().
   void set_queue_kick(std::uint32_t index, std::shared_ptr<FileDescriptor> event);
   void set_queue_call(std::uint32_t index, std::shared_ptr<FileDescriptor> event);
   void set_queue_enabled(std::uint32_t index, bool is_enabled);
@@ -44,7 +43,6 @@ class QueueSet {
   // Does nothing from now on. The unanswered requests stay in the in-flight file.
   void abandon_queues();
 
-  [[nodiscard]] bool has_in_flight_file() const { return in_flight_ != nullptr; }
   [[nodiscard]] bool has_started_queue() const;
   // Whether the guest has been told of an answer to each request that was taken.
   [[nodiscard]] bool is_idle() const;
@@ -66,8 +64,9 @@ class QueueSet {
     std::shared_ptr<FileDescriptor> kick;
     DescriptorWatch kick_watch;
     EventSignaler call;
-    std::optional<SplitRing> ring;  // From the queue's start until its stop.
-    std::uint16_t base = 0;         // The index of the next request, while there is no ring.
+    std::unique_ptr<InFlightTable> private_table;  // If the client keeps none.
+    std::optional<SplitRing> ring;                 // From the queue's start until its stop.
+    std::uint16_t base = 0;  // The index of the next request, while there is no ring.
     std::size_t pending_count = 0;
     bool is_enabled = false;
     bool is_stopping = false;
@@ -77,6 +76,7 @@ class QueueSet {
   };
 
   Queue& get_queue(std::uint32_t index);
+  InFlightTable& get_in_flight_table(Queue& queue);
   void start_queue(Queue& queue);
   [[nodiscard]] bool may_take_new_requests(const Queue& queue) const;
   void locate_rings(Queue& queue);

@@ -16,6 +16,8 @@ struct UsedEntry {
   std::uint32_t written_size = 0;
 };
 constexpr std::size_t kUsedEntryLength = sizeof(UsedEntry) / sizeof(std::uint16_t);
+// With the entry's index, it takes the place of the size in an entry that is not an answer yet.
+constexpr std::uint32_t kInFlightMark = 0xb17e0000;
 
 template <typename Value>
 Value load_shared(Value& value) {
@@ -61,14 +63,24 @@ Status SplitRing::locate_rings(const QueueAddresses& addresses) {
 // Every request that was taken is either answered or in flight, which gives the available index.
 // The base that the client states is only a guess after a crash.
 void SplitRing::recover_requests() {
-  used_index_ = checked_used_index_ = load_shared(used_[kIndexPosition]);
+  used_index_ = checked_used_index_ = available_index_ = load_shared(used_[kIndexPosition]);
+  heads_by_index_.resize(size_);
+  indexes_by_head_.resize(size_);
+  load_shared(in_flight_.version) != 0 ? recover_from_table() : recover_from_used_ring();
+  for (const std::uint16_t head : inherited_heads_) add_in_flight(head);
+  std::ranges::reverse(inherited_heads_);
+  store_shared(in_flight_.used_index, used_index_);
+  store_shared(in_flight_.entry_count, kMaxQueueSize);
+  store_shared(in_flight_.version, 1);
+  store_shared(used_[kFlagsPosition], 0);
+  log_used_ring();  // The previous server may have died before it logged its last answer.
+}
+
+void SplitRing::recover_from_table() {
   if (load_shared(in_flight_.used_index) != used_index_) {
     const std::uint16_t head = load_shared(in_flight_.last_answered_head);
     store_shared(in_flight_.entries[head % kMaxQueueSize].is_in_flight, 0);
-    store_shared(in_flight_.used_index, used_index_);
   }
-  store_shared(in_flight_.version, 1);
-  store_shared(in_flight_.entry_count, kMaxQueueSize);
   std::vector<std::pair<std::uint64_t, std::uint16_t>> inherited;
   for (std::uint32_t head = 0; head < size_; ++head) {
     InFlightTable::Entry& entry = in_flight_.entries[head];
@@ -76,12 +88,41 @@ void SplitRing::recover_requests() {
       inherited.emplace_back(load_shared(entry.order_number), head);
     }
   }
-  std::ranges::sort(inherited, std::greater());
+  std::ranges::sort(inherited);
   for (const auto& [order_number, head] : inherited) inherited_heads_.push_back(head);
-  if (!inherited.empty()) next_order_number_ = inherited.front().first + 1;
-  available_index_ = used_index_ + inherited.size();
-  store_shared(used_[kFlagsPosition], 0);
-  log_used_ring();  // The previous server may have died before it logged its last answer.
+}
+
+void SplitRing::recover_from_used_ring() {
+  const std::uint16_t end_index = load_shared(available_[kIndexPosition]);
+  for (std::uint16_t index = used_index_; index != end_index && inherited_heads_.size() < size_;
+       ++index) {
+    std::uint16_t* entry = get_used_entry(index);
+    const std::uint16_t head = load_shared(entry[0]);
+    const std::uint32_t size = load_shared(entry[2]) | std::uint32_t{load_shared(entry[3])} << 16;
+    if (size != (kInFlightMark | index) || head >= size_ ||
+        std::ranges::count(inherited_heads_, head) > 0) {
+      return;
+    }
+    inherited_heads_.push_back(head);
+  }
+}
+
+std::uint16_t* SplitRing::get_used_entry(std::uint16_t index) const {
+  return &used_[kEntriesPosition + index % size_ * kUsedEntryLength];
+}
+
+void SplitRing::add_in_flight(std::uint16_t head) {
+  store_shared(in_flight_.entries[head].order_number, next_order_number_++);
+  store_shared(in_flight_.entries[head].is_in_flight, 1);
+  list_in_flight(available_index_++, head);
+}
+
+// The driver has read the entry's earlier content, or it would have no descriptor for this request.
+void SplitRing::list_in_flight(std::uint16_t index, std::uint16_t head) {
+  heads_by_index_[index % size_] = head;
+  indexes_by_head_[head] = index;
+  const UsedEntry entry{head, kInFlightMark | index};
+  std::memcpy(get_used_entry(index), &entry, sizeof(entry));
 }
 
 bool SplitRing::has_available_request() {
@@ -110,20 +151,18 @@ Result<std::optional<DescriptorChain>> SplitRing::take_request(bool takes_new_re
   }
   const std::uint16_t head = load_shared(available_[kEntriesPosition + available_index_ % size_]);
   BULKHEAD_ASSIGN_OR_RETURN(chain, read_chain(memory_, descriptors_, head));
-  InFlightTable::Entry& entry = in_flight_.entries[head];
-  if (load_shared(entry.is_in_flight) != 0) {
+  if (load_shared(in_flight_.entries[head].is_in_flight) != 0) {
     return make_error(StatusCode::kInvalidArgument, "its descriptor {} is in flight already", head);
   }
-  store_shared(entry.order_number, next_order_number_++);
-  store_shared(entry.is_in_flight, 1);
-  ++available_index_;
+  add_in_flight(head);
+  log_used_ring();
   return std::move(chain);
 }
 
 void SplitRing::answer_request(std::uint16_t head, std::uint32_t written_size) {
+  list_in_flight(indexes_by_head_[head], heads_by_index_[used_index_ % size_]);
   const UsedEntry entry{head, written_size};
-  std::memcpy(&used_[kEntriesPosition + used_index_ % size_ * kUsedEntryLength], &entry,
-              sizeof(entry));
+  std::memcpy(get_used_entry(used_index_), &entry, sizeof(entry));
   store_shared(in_flight_.last_answered_head, head);
   store_shared(used_[kIndexPosition], ++used_index_);
   store_shared(in_flight_.entries[head].is_in_flight, 0);

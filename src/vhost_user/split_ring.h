@@ -28,6 +28,10 @@ struct InFlightTable {
 
 // The device's side of a virtqueue. After a crash at any instruction, the next ring on the same
 // memory takes each unanswered request again, and no answered one. It does no I/O.
+//
+// QEMU does not migrate the in-flight table, and may migrate a guest while no server is connected.
+// So the used ring's next entries, which the driver does not read yet, list those requests too. A
+// ring with a new table takes them from there. That list is wrong only within answer_request().
 class SplitRing {
  public:
   SplitRing(GuestMemory& memory, InFlightTable& in_flight, std::uint32_t size, bool has_event_index)
@@ -49,6 +53,11 @@ class SplitRing {
 
  private:
   void recover_requests();
+  void recover_from_table();
+  void recover_from_used_ring();
+  void add_in_flight(std::uint16_t head);
+  void list_in_flight(std::uint16_t index, std::uint16_t head);
+  [[nodiscard]] std::uint16_t* get_used_entry(std::uint16_t index) const;
   bool has_available_request();
   void log_used_ring();
 
@@ -68,6 +77,9 @@ class SplitRing {
   std::uint16_t checked_used_index_ = 0;
   std::uint64_t next_order_number_ = 0;
   std::vector<std::uint16_t> inherited_heads_;  // The oldest is last.
+  // A private copy of the used ring's list, in both directions.
+  std::vector<std::uint16_t> heads_by_index_;
+  std::vector<std::uint16_t> indexes_by_head_;
 };
 
 }  // namespace bulkhead::vhost_user

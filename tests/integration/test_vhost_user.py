@@ -98,11 +98,12 @@ def test_attachment_keeps_its_protocol_until_the_detach(cluster, open_disk):
 
 
 @pytest.mark.sanitize
-@pytest.mark.parametrize("fault", ["crash", "upgrade", "upgrade without tracking"])
+@pytest.mark.parametrize("fault", ["crash", "upgrade"])
+@pytest.mark.parametrize("tracks_requests", [True, False])
 def test_stalled_write_completes_once_after_later_reads_and_a_new_agent(
-        start_cluster, open_disk, fault):
+        start_cluster, open_disk, fault, tracks_requests):
     cluster = start_cluster(servers_per_zone=2)
-    disk = open_disk(cluster, queue_count=1, tracks_requests=fault != "upgrade without tracking")
+    disk = open_disk(cluster, queue_count=1, tracks_requests=tracks_requests)
     disk.write_range(b"o" * 2 * BLOCK)
     write, mirror = stall_write(cluster, disk, b"n" * BLOCK)
     for _ in range(2):

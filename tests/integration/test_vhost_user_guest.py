@@ -21,6 +21,9 @@ CACHING_LOOP = (
     "head -c 4m /dev/urandom > /mnt/large && md5sum /mnt/large > /large.md5 && sync; "
     "while [ ! -e /stop ]; do echo 1 > /proc/sys/vm/drop_caches && cat /mnt/large > /dev/null && "
     "sleep 0.1 && md5sum -cs /large.md5 || touch /failure; done &")
+# While a write is stalled, these reads are answered out of order.
+READ_EACH_QUEUE = ("for mask in 1 2; do taskset $mask dd if=/dev/vda of=/dev/null bs=4096 "
+                   "skip=8191 count=1 iflag=direct; done")
 
 
 def list_device_options(socket_path):
@@ -48,9 +51,13 @@ def finish_load(guest):
     guest.run_command("umount /mnt && ! dmesg | grep -i -E 'I/O error|not a head|EXT4-fs error'")
 
 
-def check_volume(cluster, directory):
-    cluster.cli.run("volume", "detach", "data")
-    check_file_system(cluster.attach_volume("data"), directory)
+def stall_writes(cluster):
+    """Returns the server that it has killed."""
+    cluster.set_budget("0")
+    primary = cluster.wait_for_health("data")["primary"]
+    cluster.kill_processes(primary)
+    wait_until(lambda: cluster.get_recovery_status()["waiting_writer_count"], "a write waits", 120)
+    return primary
 
 
 def test_guest_sees_no_error_through_a_failover_a_crash_an_upgrade_and_a_snapshot(
@@ -59,17 +66,10 @@ def test_guest_sees_no_error_through_a_failover_a_crash_an_upgrade_and_a_snapsho
         assert guest.run_command("ls /sys/block/vda/mq").split() == ["0", "1"]
         guest.run_command(f"mount /dev/vda /mnt; {VERIFYING_LOOP}")
         wait_for_rounds(guest)
-        cluster.set_budget("0")
-        primary = cluster.wait_for_health("data")["primary"]
-        cluster.kill_processes(primary)
-        wait_until(lambda: cluster.get_recovery_status()["waiting_writer_count"], "a write waits",
-                   120)
-        # These are answered before the write, on each queue.
-        read_twice = ("for mask in 1 2; do taskset $mask dd if=/dev/vda of=/dev/null bs=4096 "
-                      "skip=8000 count=3 iflag=direct; done")
-        guest.run_command(read_twice)
+        primary = stall_writes(cluster)
+        guest.run_command(READ_EACH_QUEUE)
         cluster.restart_processes("agent-1")
-        guest.run_command(read_twice)
+        guest.run_command(READ_EACH_QUEUE)
         cluster.kill_processes("agent-1")
         cluster.start_processes("agent-1")
         cluster.set_budget("20%")
@@ -88,12 +88,13 @@ def test_guest_sees_no_error_through_a_failover_a_crash_an_upgrade_and_a_snapsho
         finish_load(guest)
         guest.run_command("dd if=/dev/urandom of=/dev/vda bs=1M seek=40 count=2 oflag=direct")
         guest.run_command(f"blkdiscard -o {40 * MIB} -l {MIB} /dev/vda")
-    check_volume(cluster, tmp_path)
+    cluster.cli.run("volume", "detach", "data")
+    check_file_system(cluster.attach_volume("data"), tmp_path)
     content = read_range(connect_nbd(cluster.attach_volume("data")), 2 * MIB, 40 * MIB)
     assert content[:MIB] == bytes(MIB) != content[MIB:]
 
 
-def test_guest_survives_a_failed_migration_and_two_finished_ones(start_cluster, tmp_path):
+def test_guest_survives_migrations_also_away_from_a_dead_agent(start_cluster, tmp_path):
     cluster = start_cluster(agents=2)
     clis = [cluster.cli, cluster.create_cli_for_agent("agent-2")]
 
@@ -103,13 +104,13 @@ def test_guest_survives_a_failed_migration_and_two_finished_ones(start_cluster, 
             *list_device_options(socket_path), *options,
             "-qmp", f"unix:{socket_directory / name},server=on,wait=off"]))
 
-    def migrate_guest(source_name, name, cli):
+    def migrate_guest(source_name, name, cli, upgraded_agents=("agent-1", "agent-2")):
         socket_path = attach_socket(cli, "data", "--migrate")
         guest = start_qemu(name, socket_path, "-S", "-incoming", "defer")
         channel = f"unix:{socket_directory}/{name}-memory"
         call_qmp(socket_directory / name, "migrate-incoming", uri=channel)
         call_qmp(socket_directory / source_name, "migrate", uri=channel)
-        cluster.restart_processes("agent-1", "agent-2")
+        cluster.restart_processes(*upgraded_agents)
         wait_until(lambda: call_qmp(socket_directory / name, "query-status")["status"] == "paused",
                    "the memory is copied", 180)
         return guest
@@ -135,5 +136,17 @@ def test_guest_survives_a_failed_migration_and_two_finished_ones(start_cluster, 
             guest.qemu.wait()
             clis[1 - index].run("volume", "detach", "data")
             name, guest = next_name, next_guest
+
+        primary = stall_writes(cluster)
+        guest.run_command(READ_EACH_QUEUE)
+        cluster.kill_processes("agent-1")
+        cluster.set_budget("20%")
+        cluster.start_processes(primary)
+        guest = migrate_guest(name, "evacuated", clis[1], ["agent-2"])
+        clis[1].run("volume", "detach", "data", "--force", "--host", "agent-1")
+        call_qmp(socket_directory / "evacuated", "cont")
+        wait_for_rounds(guest)
         finish_load(guest)
-    check_volume(cluster, tmp_path)
+    cluster.start_processes("agent-1")
+    clis[1].run("volume", "detach", "data")
+    check_file_system(cluster.attach_volume("data"), tmp_path)

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include <deque>
+#include <set>
 
 #include "tests/unit/vhost_user/fake_guest.h"
 #include "vhost_user/block_device.h"
@@ -86,38 +86,41 @@ TEST_F(SplitRingTest, RequestMayDivideItsBytesAmongBuffersInAnyWay) {
   EXPECT_FALSE(chain.readable.read_bytes(memory, kRequestHeaderSize + 512, view_as_bytes(byte)));
 }
 
-// A crash within an answer is modeled by undoing the answer's last stores.
+// A crash within an answer is modeled by undoing the answer's last stores. After some other
+// crashes, the guest has migrated without its in-flight table.
 RC_GTEST_PROP(SplitRingProperty, EachRequestIsAnsweredOnceThroughCrashes,
               (std::uint16_t first_index, const std::vector<std::uint8_t>& steps)) {
   FakeGuest guest;
   guest.get_used_index() = first_index;
   guest.get_value<std::uint16_t>(FakeGuest::kAddresses.available + 2) = first_index;
   std::optional<SplitRing> ring = guest.create_ring();
-  std::deque<std::uint16_t> unanswered;  // In the order of the driver.
-  std::size_t taken_count = 0;
+  std::set<std::uint16_t> unanswered;
+  std::set<std::uint16_t> taken;
   for (const std::uint8_t step : steps) {
     const std::uint16_t head = step % FakeGuest::kQueueSize;
-    if (std::ranges::count(unanswered, head) == 0) {
+    if (unanswered.insert(head).second) {
       guest.publish_head(head);
-      unanswered.push_back(head);
       continue;
     }
-    for (; taken_count < unanswered.size(); ++taken_count) {
-      RC_ASSERT(ring->take_request(true).value().value().head == unanswered[taken_count]);
+    while (const auto chain = ring->take_request(true).value()) {
+      RC_ASSERT(taken.insert(chain->head).second);
     }
-    RC_ASSERT(!ring->take_request(true).value().has_value());
+    RC_ASSERT(taken == unanswered);
     const std::uint16_t used_index = guest.get_used_index();
     ring->answer_request(head, 1);
     RC_ASSERT(guest.get_used_head(used_index) == head);
     const int undone_count = step / FakeGuest::kQueueSize % 8;
-    if (undone_count <= 3) {
+    if (undone_count < 4) {
       if (undone_count >= 1) guest.in_flight->used_index = used_index;
       if (undone_count >= 2) guest.in_flight->entries[head].is_in_flight = 1;
       if (undone_count >= 3) guest.get_used_index() = used_index;
-      ring.emplace(guest.create_ring());
     }
-    if (guest.get_used_index() != used_index) std::erase(unanswered, head);
-    taken_count = undone_count <= 3 ? 0 : unanswered.size();
+    if (guest.get_used_index() != used_index) unanswered.erase(head);
+    taken = unanswered;
+    if (undone_count > 4) continue;
+    if (undone_count == 4) *guest.in_flight = {};
+    ring.emplace(guest.create_ring());
+    taken.clear();
   }
 }
 
