@@ -42,7 +42,9 @@ def upgrade_agents(testbed: Testbed) -> None:
     """It is not recorded as a disruption, because no connection may close."""
     testbed.record.fault_names.append("agent_upgrade")
     log_event("upgrade the agents")
-    testbed.cluster.run_dev("restart", *AGENTS)
+    cluster = testbed.cluster
+    cluster.run_program("dev", "restart", "--dir", str(cluster.directory), *AGENTS,
+                        program=cluster.upgraded_programs.get(AGENTS[0]))
 
 
 def run_vhost_user_episode(testbed: Testbed, generator: random.Random) -> None:
