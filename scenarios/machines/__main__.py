@@ -7,7 +7,7 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
-from scenarios.machines import links, monitor, region, report, tenants, timelines
+from scenarios.machines import links, monitor, region, report, tenants, timelines, usage
 from scenarios.machines.host import Host
 from scenarios.machines.zone import Fault
 from scenarios.operator_api import OperatorApi
@@ -58,6 +58,8 @@ COMMANDS = (
     ("meter", "count the recovery traffic that this machine sends", "--zone --ports --interface"),
     ("probe", "record when the links of this machine's server return", "--host --hosts --seconds"),
     ("monitor", "sample a zone's state", "--client --zone"),
+    ("usage", "sample this machine's processors, network and disk", "--host --interface --seconds"),
+    ("events", "record a zone's failovers and copies", "--client --zone"),
     ("report", "evaluate the records of all machines", "--faults"),
     ("timelines", "print the input of scenarios.compare", "--faults --fault --injected-bugs"),
 )
@@ -107,6 +109,10 @@ def main() -> int:
                               arguments.seconds, directory)
         case "monitor":
             monitor.monitor_zone(OperatorApi(arguments.client), arguments.zone, directory)
+        case "usage":
+            usage.sample_usage(arguments.host, arguments.interface, arguments.seconds, directory)
+        case "events":
+            monitor.record_events(OperatorApi(arguments.client), arguments.zone, directory)
         case "report":
             result = report.create_report(directory, {
                 name: Fault(**fields) for name, fields in arguments.faults.items()})

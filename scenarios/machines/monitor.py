@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 from threading import Event
 from typing import Any
@@ -79,6 +80,19 @@ class ZoneMonitor:
 
     def _record(self, kind: str, sampled_at: float, **fields: object) -> None:
         append_record(self._output_directory, kind, zone=self._zone, time=sampled_at, **fields)
+
+
+def record_events(api: OperatorApi, zone: str, output_directory: Path) -> None:
+    path = first_path = f"/v1/zones/{zone}/events?page_size=1000"
+    while True:
+        page = api.call("GET", path)
+        for event in page["events"]:
+            append_record(output_directory, "event",
+                          time=datetime.fromisoformat(event["time"]).timestamp(),
+                          **{key: event[key] for key in ("kind", "volume_id", "server")})
+        if page["next_page_token"] is None:
+            return
+        path = f"{first_path}&page_token={page['next_page_token']}"
 
 
 def monitor_zone(api: OperatorApi, zone: str, output_directory: Path) -> None:
