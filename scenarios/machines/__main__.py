@@ -7,7 +7,7 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
-from scenarios.machines import links, monitor, region, report, tenants, timelines, usage
+from scenarios.machines import links, monitor, phases, region, report, tenants, timelines, usage
 from scenarios.machines.host import Host
 from scenarios.machines.zone import Fault
 from scenarios.operator_api import OperatorApi
@@ -61,6 +61,7 @@ COMMANDS = (
     ("usage", "sample this machine's processors, network and disk", "--host --interface --seconds"),
     ("events", "record a zone's failovers and copies", "--client --zone"),
     ("report", "evaluate the records of all machines", "--faults"),
+    ("phases", "show where the time of one fault's recovery goes", "--faults --fault"),
     ("timelines", "print the input of scenarios.compare", "--faults --fault --injected-bugs"),
 )
 
@@ -118,6 +119,9 @@ def main() -> int:
                 name: Fault(**fields) for name, fields in arguments.faults.items()})
             print(json.dumps(result, indent=2))
             return int(any(result["violations"].values()))
+        case "phases":
+            print(json.dumps(phases.create_phase_report(
+                directory, Fault(**arguments.faults[arguments.fault])), indent=2))
         case "timelines":
             print(json.dumps(timelines.create_timelines(
                 directory, Fault(**arguments.faults[arguments.fault]), arguments.injected_bugs)))

@@ -89,7 +89,7 @@ def record_events(api: OperatorApi, zone: str, output_directory: Path) -> None:
         for event in page["events"]:
             append_record(output_directory, "event",
                           time=datetime.fromisoformat(event["time"]).timestamp(),
-                          **{key: event[key] for key in ("kind", "volume_id", "server")})
+                          event=event["kind"], volume_id=event["volume_id"], server=event["server"])
         if page["next_page_token"] is None:
             return
         path = f"{first_path}&page_token={page['next_page_token']}"

@@ -1,4 +1,4 @@
-bulkhead_add_component(backup DEPENDS
+bulkhead_add_component(backup TEST_SHARD_COUNT 2 DEPENDS
   bulkhead_api_client bulkhead_client PkgConfig::curl PkgConfig::expat PkgConfig::zstd)
 
 if(BUILD_TESTING)

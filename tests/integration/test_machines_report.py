@@ -2,6 +2,7 @@
 
 import pytest
 
+from scenarios.machines.phases import create_phase_report
 from scenarios.machines.records import append_record
 from scenarios.machines.report import COPY_SHARE, compute_copied_bytes, create_report
 from scenarios.machines.timelines import create_timelines
@@ -29,7 +30,7 @@ def write_records(directory, acknowledged_at=20, digests=(("kept", "x"), ("new",
     for time in (11.5, 12.5):
         append_record(directory, "recovery", zone="a", time=time, budget_bytes_per_second=100,
                       copied_bytes_total=100 * time, queued_count_by_reason={"budget": 1},
-                      standby_count=0, server_cap=1, slow_servers=["lost"],
+                      active_count=2, standby_count=0, server_cap=1, slow_servers=["lost"],
                       started_copies=[[VOLUME_ID, "abandoned"]])
     append_record(directory, "traffic", zone="a", sizes=sizes, missed_count=0)
     waits = [[12, acknowledged_at]]
@@ -94,3 +95,19 @@ def test_copied_bytes_include_an_outage_of_placement():
                for time, total in [(8, 0), (9, 5), (100, 900), (101, 905), (102, 999)]]
     assert compute_copied_bytes(samples, 10, 101) == 900
     assert compute_copied_bytes(samples, 10, 99) == 895
+
+
+def test_phases_are_timed_from_the_fault_and_usage_is_a_rate(tmp_path):
+    write_records(tmp_path)
+    for time, event in ((5, "copy"), (11, "server_down"), (19.5, "copy"), (25, "copy")):
+        append_record(tmp_path, "event", time=time, event=event, volume_id=VOLUME_ID, server="lost")
+    for time in range(31):
+        append_record(tmp_path, "usage", server="kept", time=time, user=max(0, time - 10) / 4,
+                      nice=0, system=time / 4, irq=0, softirq=0, sent_bytes=7 * time)
+    report = create_phase_report(tmp_path, FAULTS["loss"])
+    assert report["detection"]["last"] == 1
+    assert {name: times["last"] for name, times in report["sources"].items()} == {
+        "failover": None, "copy granted": 1.5, "cutover": 9.5, "writes resume": 10}
+    assert report["usage_before"] == {"computing": 0.25, "sent_bytes": 7}
+    assert report["usage_until_90%"] == {"computing": 0.5, "sent_bytes": 7}
+    assert report["volume_seconds_until_90%"] == {"budget": 1, "active": 2}
