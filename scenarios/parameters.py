@@ -47,6 +47,8 @@ class Parameters:
     domain_count: int = 0
     # Of each volume, in a scenario that derives its fill sizes from it.
     written_fraction: float | None = None
+    # Beyond its fill, each volume of zone a gets one block in every chunk up to this offset.
+    sparse_fill_size: int = 0
     # One of the scenario's `variants`.
     variant: str | None = None
     log_size_limit: int = 48 * MIB

@@ -105,7 +105,8 @@ class Testbed:
         with ApiLoad(self.cluster.config_path, "bulk", "--zone", zone, "--count", count, "--size",
                      size, "--prefix", prefix, "--attachments", path) as creation:
             creation.wait_for_result()
-        return [json.loads(line) | {"prefill_bytes": fill_size}
+        sparse_size = self.parameters.sparse_fill_size if zone == "a" else 0
+        return [json.loads(line) | {"prefill_bytes": fill_size, "sparse_prefill_bytes": sparse_size}
                 for line in path.read_text().splitlines()]
 
     def list_volumes(self, zone: str = "a") -> Listing:

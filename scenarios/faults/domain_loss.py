@@ -52,7 +52,9 @@ class DomainLoss(Scenario):
         longer than the outage."""
         written_fraction = parameters.written_fraction or 0.5
         volume_size = parameters.volume_size if size == "full" else VOLUME_SIZE
-        fill_size = math.ceil(round(written_fraction * volume_size) / CHUNK_SIZE) * CHUNK_SIZE
+        written_size = math.ceil(round(written_fraction * volume_size) / CHUNK_SIZE) * CHUNK_SIZE
+        # Three copies of thousands of volumes would not fit on one machine.
+        fill_size = written_size if size in ("small", "full") else CHUNK_SIZE
         server_count = (SMALL_SERVER_COUNT if size == "small"
                         else math.ceil(parameters.server_counts[0] / DOMAIN_COUNT) * DOMAIN_COUNT)
         slot_count = math.ceil(
@@ -68,6 +70,7 @@ class DomainLoss(Scenario):
             volume_size=volume_size, large_volume_sizes=(),
             server_capacity=math.ceil(slot_count * volume_size / MIB) * MIB,
             fill_sizes=(fill_size, *parameters.fill_sizes[1:]), written_fraction=written_fraction,
+            sparse_fill_size=written_size,
             writer_fraction=1, writes_at_mark=True, server_bandwidth=bandwidth,
             budget_fraction=REJOIN_SHARE + copy_fraction, copy_fraction=copy_fraction)
 

@@ -193,6 +193,11 @@ void LoadDriver::prefill(PhaseCallback on_done) {
     for (std::uint64_t offset = 0; offset < volume.prefill_size; offset += size) {
       sweep.ranges.push_back({offset, std::min(size, volume.prefill_size - offset)});
     }
+    constexpr std::uint64_t kStoreChunkSize = 256 * kKiB;
+    for (std::uint64_t offset = round_up(volume.prefill_size, kStoreChunkSize);
+         offset < volume.sparse_prefill_size; offset += kStoreChunkSize) {
+      sweep.ranges.push_back({offset, kBlockSize});
+    }
   }
   start_sweeps(/*is_writing=*/true, std::move(on_done));
 }
@@ -243,8 +248,17 @@ void LoadDriver::submit_sweep_request(Sweep& sweep, bool is_writing) {
     last_progress_ = runtime_.get_time();
     advance_sweeps(is_writing);
   };
-  if (is_writing) {
+  if (is_writing && range.offset < volume.prefill_size) {
     return volume.device->write(range.offset, volume.checker.extend_fill(range.length), finish);
+  }
+  if (is_writing) {
+    VolumeChecker::Versions versions;
+    Buffer data = volume.checker.begin_write(range, versions);
+    return volume.device->write(range.offset, std::move(data),
+                                [&volume, range, finish, versions](const Status& status) {
+                                  if (status.ok()) volume.checker.end_write(range, versions);
+                                  finish(status);
+                                });
   }
   volume.device->read(range, [&volume, range, finish, versions = volume.checker.begin_read(range)](
                                  const Result<Buffer>& data) {

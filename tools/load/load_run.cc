@@ -64,6 +64,7 @@ Result<TenantVolume> open_tenant_volume(Worker& worker, const VolumeSpec& spec,
       .group_index = spec.group_index,
       .requests_per_second = spec.weight * options.requests_per_second,
       .prefill_size = options.is_prefilled ? 0 : prefill_size,
+      .sparse_prefill_size = options.is_prefilled ? 0 : clamp_size(spec.sparse_prefill_size),
       .working_set_size = clamp_size(options.working_set_size != 0 ? options.working_set_size
                                                                    : default_working_set_size),
       .checker = {to_integer(compute_sha256(spec.name)), run_id,

@@ -30,6 +30,8 @@ struct TenantVolume {
   std::size_t group_index = 0;
   double requests_per_second = 0;
   std::uint64_t prefill_size = 0;
+  // From `prefill_size` up to this offset, the prefill writes one block of each chunk.
+  std::uint64_t sparse_prefill_size = 0;
   std::uint64_t working_set_size = 0;
   VolumeChecker checker;
 

@@ -25,6 +25,7 @@ Result<VolumeSpec> parse_volume(const std::string& line, std::vector<std::string
     spec.name = fields.value("id", spec.nbd_uri + spec.vhost_user_socket);
     spec.weight = fields.value("weight", kNoWeight);
     if (fields.contains("prefill_bytes")) spec.prefill_size = fields["prefill_bytes"];
+    spec.sparse_prefill_size = fields.value("sparse_prefill_bytes", std::uint64_t{0});
     group = fields.value("group", "all");
   } catch (const nlohmann::json::exception& error) {
     return absl::InvalidArgumentError(error.what());
