@@ -71,9 +71,9 @@ void FluidZone::send_report(std::size_t server) {
   state.encoder.encode_report(
       {std::bind_front(&FluidZone::describe_pair, this, server), list_pair_ids}, report, now_);
 
-  const auto started_at = std::chrono::steady_clock::now();
+  const Duration started_at = read_processor_time();
   scheduler_->handle_report(state.index, report, now_);
-  scheduler_time_ += std::chrono::steady_clock::now() - started_at;
+  scheduler_time_ += read_processor_time() - started_at;
   scheduler_due_at_ = now_;
 }
 

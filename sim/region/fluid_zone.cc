@@ -1,5 +1,7 @@
 #include "sim/region/fluid_zone.h"
 
+#include <ctime>
+
 #include "common/check.h"
 #include "protocol/timing.h"
 
@@ -282,13 +284,19 @@ void FluidZone::advance_clock(Time time) {
   now_ = time;
 }
 
+Duration FluidZone::read_processor_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 void FluidZone::run_scheduler(Time time) {
   advance_clock(time);
   scheduler_due_at_ = Time::max();
   if (!is_placement_up_) return;
-  const auto started_at = std::chrono::steady_clock::now();
+  const Duration started_at = read_processor_time();
   scheduler_due_at_ = std::max(scheduler_->advance(now_), now_ + Duration(1000));
-  const Duration elapsed = std::chrono::steady_clock::now() - started_at;
+  const Duration elapsed = read_processor_time() - started_at;
   scheduler_time_ += elapsed;
   longest_scheduler_call_ = std::max(longest_scheduler_call_, elapsed);
   for (const placement::NodeIndex index : scheduler_->take_changed_nodes()) {

@@ -167,7 +167,7 @@ class FluidZone {
   [[nodiscard]] std::size_t get_degraded_count() const { return degraded_count_; }
   // Volume-seconds with one live copy.
   [[nodiscard]] double get_exposure_seconds() const { return exposure_seconds_; }
-  // The real time that the scheduler has taken.
+  // The processor time that the scheduler has taken.
   [[nodiscard]] Duration get_scheduler_time() const { return scheduler_time_; }
   [[nodiscard]] Duration get_longest_scheduler_call() const { return longest_scheduler_call_; }
   // The volume's longest write stall, counting one that has not ended.
@@ -187,6 +187,7 @@ class FluidZone {
   // fluid_zone.cc: the event loop, faults and pairs.
   std::uint64_t schedule_event(Duration delay, std::function<void()> action);
   void advance_clock(Time time);
+  static Duration read_processor_time();
   void run_scheduler(Time time);
   void handle_fault(std::size_t server, Duration detection_time);
   void update_pair(PairId id);
