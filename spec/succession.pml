@@ -8,6 +8,7 @@
 #define SKIP_CONTROLLER 1
 #define IGNORE_MIN_NUMBER 2
 #define IGNORE_LOCK 3
+#define OFFER_WITHOUT_SEQUENCE 4
 #ifndef BUG
 #define BUG 0
 #endif
@@ -36,17 +37,21 @@ active [CLIENT_COUNT] proctype Client() {
       (!has_rival(_pid) || min_witness_number > writer_number || BUG == SKIP_CONTROLLER) ->
       writer_number++;
       numbers[_pid] = writer_number;
-      writer_lock = get_lock(_pid)
+      writer_lock = get_lock(_pid);
+      if
+      :: BUG != OFFER_WITHOUT_SEQUENCE -> acknowledged_sequences[_pid] = last_sequence
+      :: else
+      fi
     }
   :: d_step {
       is_running(_pid) && numbers[_pid] != 0 && numbers[_pid] == writer_number && last_sequence < 4 ->
       last_sequence++;
       acknowledged_sequences[_pid] = last_sequence
     }
-  /* The member restarts with the image, and takes this client as a witness. A client's own number
-     is on the disk before its first write, and one without a write knows no sequence number. */
+  /* The member restarts with the image, and takes this client as a witness, even before the
+     client's first write is acknowledged. */
   :: d_step {
-      is_running(_pid) && acknowledged_sequences[_pid] != 0 && numbers[_pid] >= image_number &&
+      is_running(_pid) && numbers[_pid] != 0 && numbers[_pid] >= image_number &&
       acknowledged_sequences[_pid] <= image_sequence &&
       (numbers[_pid] >= min_witness_number || BUG == IGNORE_MIN_NUMBER) ->
       assert(image_sequence == last_sequence)

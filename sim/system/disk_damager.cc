@@ -143,6 +143,7 @@ void DiskDamager::damage_uncommitted_blocks() {
 }
 
 void DiskDamager::damage_share(ServerHost& server, double block_probability) {
+  has_damaged_share_ = true;
   const std::uint64_t share_count = zone_.get_options().server_count;
   const auto& servers = zone_.get_servers();
   Medium& medium = server.get_medium();

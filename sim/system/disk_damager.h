@@ -33,6 +33,7 @@ class DiskDamager {
   void damage_uncommitted_blocks();
   // Of any server, and only in the blocks of volumes that no other server's share includes.
   void damage_share(ServerHost& server, double block_probability);
+  [[nodiscard]] bool has_damaged_share() const { return has_damaged_share_; }
   // On both members of a volume, if a third running server has the block. Returns whether one does.
   bool damage_block_with_third_copy(DurabilityChecker& durability);
   void set_misdirecting(bool is_misdirecting);
@@ -60,6 +61,7 @@ class DiskDamager {
   std::uint64_t log_end_offset_;
   std::uint64_t data_offset_;
   std::vector<Image> images_;
+  bool has_damaged_share_ = false;
 };
 
 }  // namespace bulkhead::sim

@@ -9,6 +9,7 @@ constexpr double kHotIoProbability = 0.8;
 // A prime, so that the hot blocks fall into different chunks.
 constexpr std::uint64_t kHotBlockStride = 37;
 constexpr Duration kMaxIdleTime = std::chrono::seconds(6);
+constexpr Duration kSessionCheckInterval = std::chrono::seconds(4);
 constexpr double kIdleProbability = 0.004;
 
 }  // namespace
@@ -24,7 +25,8 @@ Guest::Guest(GuestContext& context, std::shared_ptr<Agent> agent, const pb::Volu
 }
 
 void Guest::close() {
-  pending_count_ = 0;
+  start_times_.clear();
+  session_timer_.reset();
   timer_.reset();
   volume_.reset();
 }
@@ -40,6 +42,17 @@ void Guest::reopen(std::shared_ptr<Agent> agent) {
                                    store_config(attachment_, config);
                                  }});
   schedule_operation();
+  session_timer_.emplace(agent_->process);
+  schedule_session_check();
+}
+
+// As an agent does.
+void Guest::schedule_session_check() {
+  session_timer_->start(random_.draw_duration(kSessionCheckInterval, 2 * kSessionCheckInterval),
+                        [this] {
+                          volume_->restore_idle_session();
+                          schedule_session_check();
+                        });
 }
 
 void Guest::replace_client() {
@@ -91,8 +104,8 @@ void Guest::schedule_operation() {
   if (random_.draw_chance(kIdleProbability)) delay = random_.draw_duration({}, kMaxIdleTime);
   timer_->start(delay, [this, &profile] {
     // Reads have their own slots, so they go on while the writes to a degraded volume wait.
-    if (pending_count_ >= 2 * profile.queue_depth) return;
-    if (may_write_ && pending_count_ < profile.queue_depth &&
+    if (get_pending_count() >= 2 * profile.queue_depth) return;
+    if (may_write_ && get_pending_count() < profile.queue_depth &&
         random_.draw_chance(profile.write_probability)) {
       start_write(draw_range(), random_.draw_chance(profile.zeros_probability));
     } else {
@@ -124,37 +137,39 @@ ByteRange Guest::draw_range() {
 }
 
 void Guest::start_read(ByteRange range) {
-  ++pending_count_;
+  const Duration start_time = *start_times_.insert(context_.world.get_time());
   spdlog::debug("READ volume {} writer {} offset {} length {}", config_.volume_id(), writer_number_,
                 range.offset, range.length);
-  volume_->read(
-      range, [this, read = context_.model.begin_read(range), writer_number = writer_number_,
-              settling_number = may_have_other_writer_ ? 0 : writer_number_,
-              was_fenced = is_fenced()](const Result<Buffer>& data) {
-        if (!complete_operation(data.status(), was_fenced) || writer_number != writer_number_)
-          return;
-        ++context_.counters.read_count;
-        if (const auto violation =
-                context_.model.complete_read(read, settling_number, data->as_span())) {
-          context_.verdict.report(*violation);
-        }
-      });
+  volume_->read(range,
+                [this, read = context_.model.begin_read(range), writer_number = writer_number_,
+                 settling_number = may_have_other_writer_ ? 0 : writer_number_,
+                 was_fenced = is_fenced(), start_time](const Result<Buffer>& data) {
+                  if (!complete_operation(data.status(), was_fenced, start_time) ||
+                      writer_number != writer_number_)
+                    return;
+                  ++context_.counters.read_count;
+                  if (const auto violation =
+                          context_.model.complete_read(read, settling_number, data->as_span())) {
+                    context_.verdict.report(*violation);
+                  }
+                });
 }
 
 void Guest::start_write(ByteRange range, bool is_zeros) {
-  ++pending_count_;
+  const Duration start_time = *start_times_.insert(context_.world.get_time());
   const VolumeModel::Write& write =
       context_.model.begin_write(writer_number_, range, is_zeros, is_fenced());
   spdlog::debug("WRITE #{} volume {} writer {} offset {} length {}{}", write.order.write_number,
                 config_.volume_id(), writer_number_, range.offset, range.length,
                 is_zeros ? " zeros" : "");
-  auto on_done = [this, &write, start_time = context_.world.get_time()](const Status& status) {
+  auto on_done = [this, &write, start_time](const Status& status) {
     if (absl::IsAborted(status) && write.order.writer_number != writer_number_ &&
         (is_migrating_ || migrated_attachment_number_ != 0)) {
-      --pending_count_;
+      start_times_.extract(start_time);
       return schedule_operation();
     }
-    if (!complete_operation(status, write.is_fenced) || write.order.writer_number != writer_number_)
+    if (!complete_operation(status, write.is_fenced, start_time) ||
+        write.order.writer_number != writer_number_)
       return;
     spdlog::debug("ACKNOWLEDGED #{} volume {}", write.order.write_number, config_.volume_id());
     ++context_.counters.write_count;
@@ -166,8 +181,8 @@ void Guest::start_write(ByteRange range, bool is_zeros) {
   volume_->write(range.offset, context_.model.make_data(write), on_done);
 }
 
-bool Guest::complete_operation(const Status& status, bool was_fenced) {
-  --pending_count_;
+bool Guest::complete_operation(const Status& status, bool was_fenced, Duration start_time) {
+  start_times_.extract(start_time);
   if (!status.ok()) {
     if (!absl::IsPermissionDenied(status) || !is_end_expected_) {
       context_.verdict.report("io_error", "volume {}: {}", config_.volume_id(), status.ToString());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "client/attachment_document.h"
 #include "sim/system/durability_checker.h"
@@ -78,15 +79,19 @@ class Guest {
   [[nodiscard]] std::uint64_t get_attachment_number() const {
     return std::max(config_.attachment_number(), migrated_attachment_number_);
   }
-  [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
+  [[nodiscard]] std::size_t get_pending_count() const { return start_times_.size(); }
+  [[nodiscard]] bool has_pending_operation_from_before(Duration time) const {
+    return !start_times_.empty() && *start_times_.begin() < time;
+  }
 
  private:
   void schedule_operation();
+  void schedule_session_check();
   ByteRange draw_range();
   void start_read(ByteRange range);
   void start_write(ByteRange range, bool is_zeros);
   // Returns whether the operation succeeded.
-  bool complete_operation(const Status& status, bool was_fenced);
+  bool complete_operation(const Status& status, bool was_fenced, Duration start_time);
   [[nodiscard]] bool is_fenced() const;
 
   GuestContext& context_;
@@ -96,8 +101,9 @@ class Guest {
   std::shared_ptr<Agent> agent_;
   std::unique_ptr<ResumableVolume> volume_;
   std::optional<Timer> timer_;
+  std::optional<Timer> session_timer_;
   std::uint64_t writer_number_ = 0;
-  std::size_t pending_count_ = 0;
+  std::multiset<Duration> start_times_;  // Of the pending operations.
   bool is_active_ = true;
   bool is_end_expected_ = false;
   bool is_migrating_ = false;

@@ -5,6 +5,7 @@
 #include "sim/system/budget_checker.h"
 #include "sim/system/convergence.h"
 #include "sim/system/fault_injector.h"
+#include "sim/system/gray_failure.h"
 #include "sim/system/lost_block_checker.h"
 #include "sim/system/primary_checker.h"
 #include "sim/system/report_checker.h"
@@ -19,6 +20,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRecoveryTimeout = 10min;
+constexpr double kGrayFailureProbability = 0.2;
+constexpr Duration kGrayFailureTimeout = 2min;
 // Long enough for the servers to delete what they take for obsolete.
 constexpr Duration kCleanupTime = 30s;
 // Until placement has the reports of all servers of a new zone.
@@ -216,13 +219,11 @@ class Simulation {
       run_for(kCleanupTime);
       return durability_.audit_last_copies();
     }
-    if (!wait_until_clear([this] { return find_waiting_tenant(); }) ||
-        !wait_until_clear([this] { return find_unconverged_state(zone_, durability_); }) ||
-        !wait_until_clear([this] { return find_outdated_report(zone_); })) {
-      return;
-    }
-    for (const auto& tenant : tenants_) {
-      if (!wait_until_clear([&] { return tenant->get_snapshots().find_missing_copy(); })) return;
+    if (!wait_for_recovery()) return;
+    if (random_.draw_chance(kGrayFailureProbability) &&
+        GrayFailure::is_tolerable(workload_, faults_.get_damager())) {
+      run_gray_failure();
+      if (!wait_for_recovery()) return;
     }
     // The audits read all snapshots from the stores at once, past the servers' limits on reads.
     verdict_.suspend_checks({"long_turn"});
@@ -261,6 +262,26 @@ class Simulation {
     if (violation)
       lost_block->details += fmt::format("; {}: {}", violation->check, violation->details);
     return lost_block;
+  }
+
+  bool wait_for_recovery() {
+    return wait_until_clear([this] { return find_waiting_tenant(); }) &&
+           wait_until_clear([this] { return find_unconverged_state(zone_, durability_); }) &&
+           wait_until_clear([this] { return find_outdated_report(zone_); }) &&
+           std::ranges::all_of(tenants_, [this](const auto& tenant) {
+             return wait_until_clear([&] { return tenant->get_snapshots().find_missing_copy(); });
+           });
+  }
+
+  void run_gray_failure() {
+    std::vector<Guest*> guests;
+    for (const auto& tenant : tenants_) {
+      if (tenant->is_drained()) guests.push_back(&tenant->get_guest());
+    }
+    GrayFailure failure(workload_, std::move(guests));
+    run_for(random_.draw_duration(2s, 10s));
+    failure.fail_server();
+    wait_until_clear([&] { return failure.find_stall(); }, kGrayFailureTimeout);
   }
 
   // It comes last, so that no discard ends a wait or frees space that the other checks would find.
@@ -324,9 +345,10 @@ class Simulation {
     if (is_over()) verdict_.report("livelock", "too many events");
   }
 
-  // Reports what `find_violation` still returns after kRecoveryTimeout.
-  bool wait_until_clear(absl::FunctionRef<std::optional<Violation>()> find_violation) {
-    const Duration deadline = world_.get_time() + kRecoveryTimeout;
+  // Reports what `find_violation` still returns after `timeout`.
+  bool wait_until_clear(absl::FunctionRef<std::optional<Violation>()> find_violation,
+                        Duration timeout = kRecoveryTimeout) {
+    const Duration deadline = world_.get_time() + timeout;
     for (; !is_over(); run_for(kPollInterval)) {
       const std::optional<Violation> violation = find_violation();
       if (!violation) return true;

@@ -142,6 +142,7 @@ pb::SavedVolume VolumeSession::suspend(PayloadWriter& payloads) {
   session.set_writer_number(writer_number_);
   session.set_has_incomplete_claim(!is_claimed());
   session.set_acknowledged_sequence(acknowledged_sequence_);
+  session.set_has_offered_sequence(has_offered_sequence_);
   if (end_status_.ok()) {
     queue_.save_writes(session, payloads);
     handlers_.on_ended = nullptr;
@@ -162,6 +163,7 @@ void VolumeSession::resume(const pb::SavedVolume& saved, const PayloadReader& pa
   writer_number_ = session.writer_number();
   if (writer_number_ != 0 && !session.has_incomplete_claim()) complete_claim();
   acknowledged_sequence_ = Sequence(session.acknowledged_sequence());
+  has_offered_sequence_ = session.has_offered_sequence();
   queue_.restore_writes(session, payloads);
   advance();
 }
@@ -172,8 +174,9 @@ void VolumeSession::raise_size(std::uint64_t size) {
 }
 
 // The request also tells a new primary that no write is outstanding, and the session follows the
-// pair's moves. On an unavailable volume the request would count as a stall. If no controller
-// answers, the last known primary gets only an Open, which a migration's peer may be waiting for.
+// pair's moves. On an unavailable volume the request would count as a stall, so a writer sends only
+// an Open, which verifies a restarted primary. If no controller answers, the last known primary
+// gets an Open too, which a migration's peer may be waiting for.
 void VolumeSession::restore_if_idle() {
   is_restored_when_idle_ = true;
   if (!end_status_.ok() || !queue_.is_empty() || attachment_.controllers.empty()) return;
@@ -193,6 +196,7 @@ void VolumeSession::restore_if_idle() {
     if (config.ok()) idle_query_timer_.stop();
     apply_location(config);
     if (is_available && end_status_.ok() && queue_.is_empty()) push_probe([](const Status&) {});
+    needs_idle_session_ |= config.ok() && !is_available && writer_number_ != 0;
     advance();
   };
   submit_query(idle_query_, Priority::kBackground);
@@ -292,6 +296,7 @@ void VolumeSession::restart_as_new_writer() {
   writer_id_ = context_.runtime.get_random() | 1;
   writer_number_ = 0;
   acknowledged_sequence_ = Sequence();
+  has_offered_sequence_ = false;
 }
 
 void VolumeSession::withdraw_held_writes() {
@@ -704,6 +709,8 @@ void VolumeSession::handle_control_message(MemberRoute& route, const pb::ServerM
     apply_config(message.opened().config());
   } else if (message.has_offered_writer_number() && is_current) {
     writer_number_ = message.offered_writer_number();
+    acknowledged_sequence_ = std::max(acknowledged_sequence_, Sequence(message.offered_sequence()));
+    has_offered_sequence_ = message.has_offered_sequence();
     route.accept_writer_number(writer_number_);
   } else if (message.has_barrier_check_number() && is_current) {
     if (handlers_.on_barrier_check) handlers_.on_barrier_check();
@@ -851,6 +858,7 @@ pb::Open VolumeSession::make_open() const {
   open.set_epoch(attachment_.config.epoch());
   open.set_writer_number(writer_number_);
   open.set_acknowledged_sequence(acknowledged_sequence_);
+  open.set_has_offered_sequence(has_offered_sequence_);
   open.set_writer_id(writer_id_);
   open.set_lock_id(context_.lock_id);
   open.set_supports_relay(true);

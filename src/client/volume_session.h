@@ -153,6 +153,7 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   std::uint64_t writer_id_;
   std::uint64_t writer_number_ = 0;
   Sequence acknowledged_sequence_;
+  bool has_offered_sequence_ = false;  // See pb::Open.
   std::optional<pb::Open::SettledWriter> former_writer_;
   std::uint64_t settled_write_count_ = 0;  // The answered writes at the last report_settled().
 

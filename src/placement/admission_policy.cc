@@ -82,17 +82,20 @@ Route AdmissionPolicy::choose_route(const Task& task) const {
   if (!task.is_degraded()) return {task.move->source, task.move->replaced};
   const Survivor& best = *std::ranges::min_element(task.survivors, {}, [&](const Survivor& item) {
     const Node& node = zone_.get_node(item.node);
-    return std::tuple(!node.is_reporting, node.is_impaired, node.resigned_at.has_value(),
-                      !node.is_in_service() || node.is_slow, item.failure_count,
-                      node.failed_link_count, !item.is_primary);
+    return std::tuple(!node.is_reporting, node.get_health(), node.reported_health,
+                      !node.is_in_service(), item.failure_count, node.failed_link_count,
+                      !item.is_primary);
   });
   return {best.node, best.peer};
 }
 
-// A source needs its disk for the seal, so one whose disk hangs would never finish.
+// A source needs its disk and a lease for the seal. CopyPlanner replaces one whose links fail.
 bool AdmissionPolicy::has_better_source(const Task& task, NodeIndex source) const {
-  return task.is_degraded() && zone_.get_node(source).resigned_at &&
-         !zone_.get_node(choose_route(task).source).resigned_at;
+  const Node& node = zone_.get_node(source);
+  if (!task.is_degraded() || (!node.resigned_at && !node.is_down_at_controller)) return false;
+  if (task.assignment && task.assignment->is_fallback_route && is_operational(node.get_health()))
+    return false;
+  return zone_.get_node(choose_route(task).source).get_health() < node.get_health();
 }
 
 void AdmissionPolicy::add_lost_member(PairId pair_id, NodeIndex node) {

@@ -22,7 +22,7 @@ class AdmissionPolicy {
   [[nodiscard]] Priority get_priority(const Task& task) const;
   [[nodiscard]] Delay get_delay(const Task& task, Priority priority, Time now) const;
   [[nodiscard]] Route choose_route(const Task& task) const;
-  // Whether `source` has resigned, and the other member is to copy a degraded volume instead.
+  // Whether the other member is healthier than `source`, and is to copy a degraded volume instead.
   [[nodiscard]] bool has_better_source(const Task& task, NodeIndex source) const;
 
   // Records that the pair is being copied to replace `node`, which may be down.

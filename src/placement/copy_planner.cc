@@ -304,6 +304,8 @@ bool CopyPlanner::is_assignment_valid(const Task& task, Time now) const {
   if (!source.is_reporting || !target.is_reporting) return false;
   if (assignment.is_cutting_over) return true;
   if (!target.is_in_service() || target.shares_rack(source)) return false;
+  // A target that has become slow is chosen again only if there is no healthier one.
+  if (target.reported_health > assignment.target_health) return false;
   if (!task.is_degraded()) return assignment.target != assignment.replaced;
   if (assignment.purpose == pb::CopyGrant::STANDBY && !may_share_server(task) &&
       build_affinity(task).shares_server(target)) {
@@ -344,9 +346,10 @@ std::optional<WaitReason> CopyPlanner::assign_task(Task& task, Time now) {
   // The other member is in another rack, and so has other targets.
   if ((reason == WaitReason::kNoSpace || reason == WaitReason::kNoTarget ||
        reason == WaitReason::kKeptCopy || reason == WaitReason::kSpreadGroup) &&
-      task.survivors.size() > 1 && !zone_.get_node(task.route.replaced).is_impaired &&
-      !zone_.get_node(task.route.replaced).resigned_at &&
+      task.survivors.size() > 1 &&
+      zone_.get_node(task.route.replaced).get_health() <= NodeHealth::kSlow &&
       !assign_target(task, {task.route.replaced, task.route.source}, now)) {
+    task.assignment->is_fallback_route = true;
     return std::nullopt;
   }
   return reason;
@@ -370,17 +373,23 @@ std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Route& ro
     return reason && is_blocking(*reason) ? select_holder(task, route, affinity, *reason, now)
                                           : reason;
   }
-  const std::uint64_t bytes = task.estimate_missing_bytes(*target);
-  tracker_.assign_copy(task, {route.source, target->index, route.replaced, bytes, bytes}, now);
+  return assign_prepared_target(task, route, *target, now);
+}
+
+std::optional<WaitReason> CopyPlanner::assign_prepared_target(Task& task, const Route& route,
+                                                              const Node& target, Time now) {
+  const std::uint64_t bytes = task.estimate_missing_bytes(target);
+  tracker_.assign_copy(task, {route.source, target.index, route.replaced, bytes, bytes}, now);
   return std::nullopt;
 }
 
 // The node that the move names, whose copy of the volume lacks the least, or that has been cleared.
 const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& route,
-                                              const Affinity& affinity, Time now) const {
+                                              const Affinity& affinity, Time now,
+                                              NodeHealth health) const {
   const Node& source = zone_.get_node(route.source);
   const auto is_usable = [&](const Node& node) {
-    return node.is_in_service() && !node.is_impaired && !node.is_slow && node.rack != source.rack &&
+    return node.is_in_service() && node.get_io_health() == health && node.rack != source.rack &&
            source.can_reach(node) && !task.is_excluded(route.source, node.index, now) &&
            node.get_room_for(task.pair_id) >= task.size_bytes &&
            is_target_allowed(task, route, affinity, node) &&
@@ -418,7 +427,9 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
                                     const Node& node) const {
   if (node.index == route.replaced) return false;
   if (task.is_degraded()) return true;
-  if (node.is_impaired || node.is_slow) return false;
+  // A slow server is better than a stalled volume, but no other move is worth one.
+  const bool ends_stall = task.move->reason == MoveReason::kMakeRoom;
+  if (node.get_health() > (ends_stall ? NodeHealth::kSlow : NodeHealth::kHealthy)) return false;
   if (task.priority == Priority::kBackground && !task.is_standby() &&
       affinity.exceeds_server_limit(node)) {
     return false;
@@ -503,6 +514,10 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
   };
   const std::optional<NodeIndex> target =
       selector_.select_node(task.size_bytes, {&source}, affinity, get_load);
+  if (!target || zone_.get_node(*target).get_health() != NodeHealth::kHealthy) {
+    if (const Node* slow = find_prepared_target(task, route, affinity, now, NodeHealth::kSlow))
+      return assign_prepared_target(task, route, *slow, now);
+  }
   if (!target) {
     if (has_excluded_node) return task.retry_reason;
     if (has_shared_node) return WaitReason::kSpreadGroup;

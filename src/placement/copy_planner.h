@@ -65,7 +65,10 @@ class CopyPlanner {
   [[nodiscard]] bool is_assignment_valid(const Task& task, Time now) const;
   [[nodiscard]] bool has_better_target(const Task& task, Time now) const;
   [[nodiscard]] const Node* find_prepared_target(const Task& task, const Route& route,
-                                                 const Affinity& affinity, Time now) const;
+                                                 const Affinity& affinity, Time now,
+                                                 NodeHealth health = NodeHealth::kHealthy) const;
+  std::optional<WaitReason> assign_prepared_target(Task& task, const Route& route,
+                                                   const Node& target, Time now);
   [[nodiscard]] Affinity build_affinity(const Task& task) const {
     return {zone_, queue_, policy_, task.pair_id, task.rules};
   }

@@ -51,6 +51,7 @@ void Evacuator::evacuate_nodes(Time now) {
     if (!node.is_slow && node.mode == pb::SetServerMode::IN_SERVICE) continue;
     for (const ReportedReplica& replica : node.replicas) {
       moves_.swap_roles(node, replica, now);
+      if (!is_operational(zone_.get_node(replica.peer).reported_health)) continue;
       if (node.is_slow) {
         // Only a primary is sure to count the volume's writes.
         const ReportedReplica* other = zone_.get_node(replica.peer).find_replica(replica.pair_id);
@@ -259,14 +260,18 @@ std::size_t Evacuator::start_clearing(Task& task, std::uint64_t& cleared_bytes, 
   std::vector<Node*> nodes;
   for (const auto& [free_bytes, index] : zone_.get_free_index()) {
     Node& node = zone_.get_node(index);
-    if (node.shares_rack(source) || index == task.route.replaced || !node.is_healthy()) continue;
+    if (node.shares_rack(source) || index == task.route.replaced || node.is_flapping ||
+        node.get_health() > (task.is_degraded() ? NodeHealth::kSlow : NodeHealth::kHealthy)) {
+      continue;
+    }
     if (task.priority > Priority::kWriter && affinity.shares_server(node)) continue;
     if (free_bytes >= task.size_bytes) return 0;
     nodes.push_back(&node);
     if (nodes.size() == kMaxInspectedCount) break;
   }
-  std::ranges::stable_sort(nodes, std::greater(),
-                           [&](const Node* node) { return node->get_distance(source); });
+  std::ranges::stable_sort(nodes, std::greater(), [&](const Node* node) {
+    return std::pair(node->is_healthy(), node->get_distance(source));
+  });
   std::size_t examined_count = 0;
   for (Node* node : nodes) {
     examined_count += node->replicas.size();

@@ -36,7 +36,8 @@ bool MoveRegistry::move_replica(const Node& node, const ReportedReplica& replica
 bool MoveRegistry::swap_roles(const Node& node, const ReportedReplica& replica, Time now) {
   if (!replica.is_primary || handed_over_at_.contains(replica.pair_id)) return false;
   const Node* peer = find_paired_peer(node, replica);
-  if (peer == nullptr || !peer->is_in_service() || peer->is_impaired || peer->is_slow) return false;
+  if (peer == nullptr || !peer->is_in_service() || peer->get_health() != NodeHealth::kHealthy)
+    return false;
   outbox_[node.index].role_swap_volume_ids.insert(replica.pair_id);
   handed_over_at_[replica.pair_id] = now;
   return true;

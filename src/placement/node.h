@@ -12,6 +12,7 @@
 #include "placement/saturating.h"
 #include "placement/space_account.h"
 #include "placement/timing.h"
+#include "protocol/node_health.h"
 #include "protocol/recovery.pb.h"
 
 namespace bulkhead::placement {
@@ -89,7 +90,9 @@ struct Node {
   bool has_session = false;  // `description` is then the node's own, and its record may be older.
   bool is_reporting = false;
   std::optional<Time> reported_at;
-  std::optional<Time> resigned_at;
+  NodeHealth reported_health = NodeHealth::kHealthy;
+  std::optional<Time> resigned_at;  // Since when that is not kHealthy.
+  bool has_no_lease = false;
 
   SpaceAccount space;
   bool is_snapshot_space_low = false;
@@ -117,7 +120,9 @@ struct Node {
   bool is_impaired = false;           // Silent, or most of its links have failed.
   std::optional<Time> impaired_at;    // When it last was, unless that is long ago.
   bool is_flapping = false;           // It has become impaired again while `impaired_at` was set.
-  bool is_slow = false;
+  bool is_slow = false;               // Its volumes should move away.
+  // It has no lease although most nodes have one, so the controller counts it as down.
+  bool is_down_at_controller = false;
 
   [[nodiscard]] std::uint64_t get_bandwidth() const {
     return description.bandwidth_bytes_per_second();
@@ -129,10 +134,23 @@ struct Node {
   [[nodiscard]] const std::string& get_server_name() const {
     return description.member().server_name();
   }
-  [[nodiscard]] bool is_in_service() const {
-    return is_registered && is_reporting && !resigned_at && mode == pb::SetServerMode::IN_SERVICE;
+  [[nodiscard]] NodeHealth get_health() const {
+    return is_down_at_controller ? NodeHealth::kDown : get_io_health();
   }
-  [[nodiscard]] bool is_healthy() const { return !is_impaired && !is_flapping && !is_slow; }
+  // Without the controller's verdict, which does not keep a node from completing its copy.
+  [[nodiscard]] NodeHealth get_io_health() const {
+    if (!is_reporting) return NodeHealth::kDown;
+    if (is_impaired) return std::max(reported_health, NodeHealth::kImpaired);
+    return std::max(reported_health, is_slow ? NodeHealth::kSlow : NodeHealth::kHealthy);
+  }
+  // Whether it may get a replica, at least as the last choice.
+  [[nodiscard]] bool is_in_service() const {
+    return is_registered && is_reporting && is_operational(reported_health) &&
+           mode == pb::SetServerMode::IN_SERVICE;
+  }
+  [[nodiscard]] bool is_healthy() const {
+    return get_health() == NodeHealth::kHealthy && !is_flapping;
+  }
   [[nodiscard]] bool has_peer(NodeIndex other) const {
     return std::ranges::binary_search(peers, other);
   }

@@ -365,7 +365,7 @@ const Node* StandbyPlanner::select_target(const Option& option) {
   if (!index) return nullptr;
   const Node& target = zone_.get_node(*index);
   const bool is_usable =
-      !target.is_impaired && !target.is_slow && list_displaced(option, target) &&
+      target.get_health() == NodeHealth::kHealthy && list_displaced(option, target) &&
       (replica.rules.has_reserved_standby() || !affinity.exceeds_server_limit(target));
   return is_usable ? &target : nullptr;
 }

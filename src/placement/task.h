@@ -99,6 +99,9 @@ struct Assignment {
   bool is_cutting_over = false;
   bool has_target_answered = false;
   pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;  // Of the last planned grant.
+  NodeHealth target_health =
+      NodeHealth::kHealthy;        // As it was reported when the target was chosen.
+  bool is_fallback_route = false;  // The healthier member has found no target.
 };
 
 // A pair of nodes between which a copy has just failed.

@@ -400,6 +400,7 @@ void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now
       (!is_in_place || task.is_degraded()) && target.rack != zone_.get_node(assignment.source).rack,
       "node {:016x} is a member of pair {}, or in its source's rack", target.id, task.pair_id);
   task.assignment = assignment;
+  task.assignment->target_health = target.reported_health;
   unsettle_copy(assignment.source, task.pair_id);
   if (is_in_place) return;
   if (task.is_degraded() && !zone_.get_node(assignment.replaced).is_replaced()) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/injected_bug.h"
 #include "placement/reported_list.h"
 
 namespace bulkhead::placement {
@@ -128,6 +129,11 @@ void ZoneMap::set_server_modes(const std::map<std::string, ServerMode>& modes) {
 
 void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   node.is_reporting = true;
+  node.reported_health = decode_health(report);
+  if (report.is_resigning() && is_bug_injected("exclude_slow_target"))
+    node.reported_health = NodeHealth::kHung;
+  node.has_no_lease = report.has_no_lease();
+  node.is_down_at_controller &= node.has_no_lease;
   if (!report.is_resigning()) {
     node.resigned_at.reset();
   } else if (!node.resigned_at) {
@@ -278,8 +284,8 @@ void ZoneMap::derive_health(Node& node, Time now) {
   node.is_impaired = is_impaired;
   if (is_impaired && node.reported_at) node.impaired_at = now;
 
-  const NodeState state(node.is_reporting, node.is_registered, node.resigned_at.has_value(),
-                        node.is_impaired, node.is_slow, node.mode);
+  const NodeState state(node.is_reporting, node.is_registered, node.reported_health,
+                        node.get_health(), node.mode);
   if (std::exchange(node_states_[node.index], state) != state) changed_nodes_.insert(node.index);
 }
 
@@ -290,6 +296,7 @@ std::vector<NodeIndex> ZoneMap::take_changed_nodes() {
 
 void ZoneMap::mark_silent(Node& node, Time now) {
   node.is_reporting = false;
+  node.reported_health = NodeHealth::kHealthy;
   node.resigned_at.reset();
   node.slow_nodes.clear();
   slow_node_detector_.clear_verdict(node);
@@ -310,8 +317,14 @@ void ZoneMap::refresh_health(Time now, Duration receive_delay) {
       ++nodes_[index].failed_link_count;
     }
   }
+  // If most nodes have no lease, it is the controller that has failed.
+  std::int64_t lease_majority = 0;
+  for (const Node& node : nodes_) {
+    if (node.is_reporting) lease_majority += node.has_no_lease ? -1 : 1;
+  }
   std::set<std::uint32_t> failed_servers;
   for (Node& node : nodes_) {
+    node.is_down_at_controller = node.has_no_lease && lease_majority >= 0;
     derive_health(node, now);
     if (node.is_impaired && !node.missed_pair_ids.empty()) failed_servers.insert(node.server);
   }
@@ -319,7 +332,8 @@ void ZoneMap::refresh_health(Time now, Duration receive_delay) {
   slow_node_detector_.update_verdicts(nodes_, is_failure_correlated_, now);
   slow_free_bytes_ = 0;
   for (const Node& node : nodes_) {
-    if (node.is_slow) slow_free_bytes_ += indexed_spaces_[node.index].free_share;
+    if (node.is_slow || node.resigned_at)
+      slow_free_bytes_ += indexed_spaces_[node.index].free_share;
   }
 }
 

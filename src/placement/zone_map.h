@@ -148,8 +148,8 @@ class ZoneMap {
     std::uint64_t capacity_bytes = 0;
   };
 
-  // What tasks depend on: reporting, registered, resigned, impaired, slow, mode.
-  using NodeState = std::tuple<bool, bool, bool, bool, bool, ServerMode>;
+  // What tasks depend on: reporting, registered, reported and derived health, mode.
+  using NodeState = std::tuple<bool, bool, NodeHealth, NodeHealth, ServerMode>;
 
   NodeIndex intern_index(NodeId id);
   void apply_candidates(Node& node, const pb::NodeReport& report);

@@ -67,6 +67,10 @@ pb::DiskMark ControllerSession::get_mark() const {
 }
 
 void ControllerSession::send_registration(bool includes_configs) {
+  // Each registration of a node whose disk hangs would resume the zone's rebuild, and miss it
+  // again.
+  if (durable_state_.counter_floor() < state_.counter_floor())
+    return run_after_flush([this, includes_configs] { send_registration(includes_configs); });
   pb::NodeToController message;
   pb::Register& registration = *message.mutable_registration();
   *registration.mutable_description() = description_;
@@ -177,11 +181,11 @@ void ControllerSession::handle_registered(const pb::Registered& registered) {
 }
 
 // The first heartbeat waits for a flush, which may wait behind the tenants' writes. A node whose
-// disk is slow or hung stays silent, so that its primaries fail over.
+// disk is hung stays silent, so that its primaries fail over.
 void ControllerSession::schedule_keepalive() {
   keepalive_timer_.start(kHeartbeatInterval, [this] {
     schedule_keepalive();
-    if (handlers_.is_resigning()) return;
+    if (!is_operational(handlers_.check_health())) return;
     pb::NodeToController message;
     message.mutable_query();
     link_.send(message);
@@ -200,7 +204,7 @@ void ControllerSession::handle_refusal(const std::string& refusal) {
 void ControllerSession::store_counter_floor(std::uint64_t counter_floor) {
   state_.set_counter_floor(std::max(state_.counter_floor(), counter_floor));
   save_state();
-  run_after_flush([this] { send_registration(false); });
+  send_registration(false);
 }
 
 // After a loss of etcd, they keep a node that missed a deletion from bringing the volume back.
@@ -390,7 +394,7 @@ void ControllerSession::send_heartbeat(std::uint64_t number) {
   for (const PairId id : replicas_.get_space().list_undersized_ids())
     heartbeat.add_undersized_volume_ids(id);
   heartbeat.set_is_awaiting_space(replicas_.get_space().is_awaiting_space());
-  heartbeat.set_is_resigning(handlers_.is_resigning());
+  encode_health(handlers_.check_health(), heartbeat);
   if (lease_.heartbeat_number < awaited_heartbeat_number_) {
     heartbeat.set_needs_prompt_lease(true);
     prompt_heartbeat_number_ = number;

@@ -6,6 +6,7 @@
 #include "protocol/feature_level.h"
 #include "protocol/leader_link.h"
 #include "protocol/membership.pb.h"
+#include "protocol/node_health.h"
 #include "replication/lease.h"
 #include "replication/replica_table.h"
 #include "server/exit_connection.h"
@@ -23,7 +24,7 @@ class ControllerSession final : public LeaseSource {
     absl::AnyInvocable<void(Duration)> on_activity_interval;
     Callback on_registered;
     Callback on_refused;  // The controller does not admit the node. It keeps asking.
-    absl::AnyInvocable<bool()> is_resigning;
+    absl::AnyInvocable<NodeHealth()> check_health;
     absl::AnyInvocable<void(pb::Heartbeat&)> fill_heartbeat;
     absl::AnyInvocable<void(const pb::ConfigUpdate&)> on_update;  // After its configs.
     absl::AnyInvocable<void(const std::string&)> on_placement_message;

@@ -10,6 +10,10 @@ constexpr Duration kOperationTime = std::chrono::milliseconds(5);
 constexpr double kBytesPerSecond = 20e6;
 // For how long later operations may overtake one. A disk that hangs writes can go on serving reads.
 constexpr Duration kMaxOvertakeTime = std::chrono::seconds(5);
+// A slow disk is hung once an operation has waited twice as long as any that it has completed,
+// within these bounds. With a fixed timeout, a very slow disk would alternate between the states.
+constexpr Duration kMinHangTime = std::chrono::seconds(3);
+constexpr Duration kMaxHangTime = std::chrono::seconds(30);
 
 Duration compute_transfer_time(std::uint64_t byte_count) {
   return from_seconds(static_cast<double>(byte_count) / kBytesPerSecond);
@@ -18,18 +22,24 @@ Duration compute_transfer_time(std::uint64_t byte_count) {
 }  // namespace
 
 // Writes that share a flush complete together, so the disk may have done most of their work.
-void MonitoredDisk::record_wait(const Operation& operation, Time now) {
+Duration MonitoredDisk::record_wait(const Operation& operation, Time now) {
   const Duration other_work =
       std::min(completed_work_ - operation.earlier_work, operation.queued_work + kMaxOvertakeTime);
   const Duration work =
       operation.own_work + other_work + outstanding_write_time_ - operation.write_time;
   slowness_.record_wait(operation.started_at + work, now);
+  return now - operation.started_at - work;
 }
 
-bool MonitoredDisk::check_slowness() {
+NodeHealth MonitoredDisk::check_health() {
   const Time now = runtime_.get_time();
-  if (!operations_.empty()) record_wait(operations_.front(), now);
-  return slowness_.is_slow(now);
+  const Duration wait = operations_.empty() ? Duration() : record_wait(operations_.front(), now);
+  if (!slowness_.is_slow(now)) {
+    longest_completed_wait_ = {};
+    return NodeHealth::kHealthy;
+  }
+  const Duration timeout = std::clamp(2 * longest_completed_wait_, kMinHangTime, kMaxHangTime);
+  return wait >= timeout ? NodeHealth::kHung : NodeHealth::kSlow;
 }
 
 void MonitoredDisk::read(std::uint64_t offset, Buffer buffer, Completion completion) {
@@ -62,7 +72,7 @@ Disk::Completion MonitoredDisk::start_operation(std::uint64_t read_bytes,
   outstanding_work_ += work;
   return [this, &operation](Status status) {
     const Time now = runtime_.get_time();
-    record_wait(operation, now);
+    longest_completed_wait_ = std::max(longest_completed_wait_, record_wait(operation, now));
     completed_work_ += operation.own_work;
     outstanding_work_ -= operation.own_work;
     outstanding_write_time_ -= operation.write_time;

@@ -5,6 +5,7 @@
 #include "common/duration_histogram.h"
 #include "io/disk.h"
 #include "io/runtime.h"
+#include "protocol/node_health.h"
 #include "transport/slowness_detector.h"
 
 namespace bulkhead {
@@ -16,8 +17,9 @@ class MonitoredDisk final : public Disk {
  public:
   MonitoredDisk(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}
 
-  // Call a few times a second: a hung operation is noticed only here.
-  bool check_slowness();
+  // Call a few times a second: a hung operation is noticed only here. Returns kHealthy, kSlow or
+  // kHung.
+  NodeHealth check_health();
   [[nodiscard]] bool is_slow(Time now) const { return slowness_.is_slow(now); }
   [[nodiscard]] const DurationHistogram& get_durations() const { return durations_; }
 
@@ -54,7 +56,8 @@ class MonitoredDisk final : public Disk {
 
   Completion start_operation(std::uint64_t read_bytes, std::uint64_t written_bytes,
                              Completion completion);
-  void record_wait(const Operation& operation, Time now);
+  // Returns the part of the wait that no work explains.
+  Duration record_wait(const Operation& operation, Time now);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -63,6 +66,7 @@ class MonitoredDisk final : public Disk {
   Duration outstanding_write_time_{};
   Duration outstanding_work_{};
   SlownessDetector slowness_;
+  Duration longest_completed_wait_{};  // Unexplained, since the disk was last healthy.
   DurationHistogram durations_;
 };
 

@@ -1,6 +1,7 @@
 #include "server/node.h"
 
 #include "common/version.h"
+#include "protocol/timing.h"
 #include "replication/snapshot_sequencer.h"
 
 namespace bulkhead {
@@ -22,12 +23,12 @@ std::unique_ptr<Message> make_pong() {
 }  // namespace
 
 Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options,
-           absl::AnyInvocable<bool()> is_disk_slow)
+           absl::AnyInvocable<NodeHealth()> check_disk_health)
     : runtime_(runtime),
       network_(network),
       store_(store),
       options_(std::move(options)),
-      is_disk_slow_(std::move(is_disk_slow)),
+      check_disk_health_(std::move(check_disk_health)),
       rejoin_allowance_(
           runtime, store, options_.bandwidth_bytes_per_second, options_.mtu,
           {.request_report = [this] { placement_.schedule_report(); },
@@ -125,6 +126,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
           {.on_lease_regained =
                [this] {
                  pairs_.refresh_unpaired_replicas();
+                 if (has_reported_no_lease_) placement_.schedule_report();
                  clients_.advance_all_sessions();
                },
            .on_prompt_lease = [this] { clients_.advance_all_sessions(); },
@@ -138,7 +140,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                  space_reporter_.restart_session();
                },
            .on_refused = [this] { placement_.stop(); },
-           .is_resigning = [this] { return check_resigning(); },
+           .check_health = [this] { return check_health(); },
            .fill_heartbeat =
                [this](pb::Heartbeat& heartbeat) {
                  heartbeat.set_is_disk_unlinked(is_disk_unlinked());
@@ -219,15 +221,16 @@ pb::NodeDescription Node::describe_node() const {
   return description;
 }
 
-bool Node::check_resigning() {
-  const bool is_disk_slow = is_disk_slow_();
-  pairs_.report_disk_state(is_disk_slow);
-  if (is_disk_slow) {
+NodeHealth Node::check_health() {
+  const NodeHealth disk_health = check_disk_health_();
+  pairs_.report_disk_state(disk_health != NodeHealth::kHealthy);
+  if (!is_operational(disk_health)) {
     pb::PeerMessage notice;  // For the sources of copies.
     notice.set_is_disk_slow(true);
     inbound_recovery_.broadcast_message(notice);
   }
-  return is_disk_slow || is_stopping_ || is_disk_unlinked();
+  if (!is_stopping_ && !is_disk_unlinked()) return disk_health;
+  return std::max(disk_health, NodeHealth::kStopping);
 }
 
 // The pair manager goes first: it sets the link and the degradation that the others read.
@@ -350,7 +353,10 @@ void Node::fill_report(pb::NodeReport& report) {
   report.mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());
   for (const NodeId id : peer_links_.list_slow_peers()) report.add_slow_node_ids(id);
   report.set_mirrored_bytes_total(mirrored_bytes_);
-  report.set_is_resigning(check_resigning());
+  encode_health(check_health(), report);
+  const Time now = runtime_.get_time();
+  has_reported_no_lease_ = !lease_.is_valid(now) && now >= started_at_ + kLeaseTerm;
+  report.set_has_no_lease(has_reported_no_lease_);
   report.set_rejoin_bytes_total(catch_up_.get_sent_bytes() +
                                 repairer_.get_repaired_count() * kBlockSize);
 }

@@ -61,9 +61,9 @@ struct NodeOptions {
 // first make sure that the store runs no more completions.
 class Node {
  public:
-  // `is_disk_slow` is called a few times a second; see MonitoredDisk.
+  // `check_disk_health` is called a few times a second; see MonitoredDisk.
   Node(Runtime& runtime, Network& network, Store& store, NodeOptions options,
-       absl::AnyInvocable<bool()> is_disk_slow);
+       absl::AnyInvocable<NodeHealth()> check_disk_health);
 
   Status start();
   // Hands over the node's primaries if it can, stops serving, and tells the controller.
@@ -89,7 +89,7 @@ class Node {
 
  private:
   [[nodiscard]] pb::NodeDescription describe_node() const;
-  bool check_resigning();
+  NodeHealth check_health();
   void update_replica(PairId id);
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
@@ -108,7 +108,9 @@ class Node {
   Network& network_;
   Store& store_;
   NodeOptions options_;
-  absl::AnyInvocable<bool()> is_disk_slow_;
+  absl::AnyInvocable<NodeHealth()> check_disk_health_;
+  const Time started_at_ = runtime_.get_time();
+  bool has_reported_no_lease_ = false;
   Lease lease_;
   RejoinAllowance rejoin_allowance_;
   WriteGate write_gate_;

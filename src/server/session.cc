@@ -336,9 +336,13 @@ bool Session::establish_writer(Replica& replica) {
     propose_current_writer(replica);
   }
   if (!context_.replicator.record_writer(replica, is_writer ? writer_id_ : 0)) return false;
+  // The offer tells the client of every earlier writer's writes, which makes it a witness.
+  const Sequence committed_sequence = replica.get_stored().committed_sequence;
+  if (committed_sequence < inherited_sequence_) return claim_.is_accepted();
   if (const std::optional<std::uint64_t> number = claim_.take_offer()) {
     pb::ServerMessage message = make_message(0);
     message.set_offered_writer_number(*number);
+    message.set_offered_sequence(committed_sequence);
     connection_.send(message);
   }
   return claim_.is_accepted();

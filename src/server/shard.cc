@@ -43,7 +43,7 @@ Shard::Shard(Runtime& runtime, Network& network, Disk& disk, std::uint64_t capac
                 if (options.forced_zone_identity)
                   replace_zone_identity(*store_, *options.forced_zone_identity);
                 node_ = std::make_unique<Node>(runtime, network, *store_, std::move(options),
-                                               [this] { return disk_.check_slowness(); });
+                                               [this] { return disk_.check_health(); });
                 if (const Status status = node_->start(); !status.ok()) return on_failure_(status);
                 poll_file_system();
               });

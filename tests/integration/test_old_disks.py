@@ -131,6 +131,27 @@ def test_writer_is_a_witness_for_either_member(volume, role):
     assert read_range(volume.handle, 2 * BLOCK_SIZE) == OLD_BLOCK + NEW_BLOCK
 
 
+def test_idle_writer_is_a_witness(volume):
+    volume.cluster.kill_processes(*volume.controllers)
+    volume.cluster.kill_processes(volume.primary, volume.mirror)
+    volume.cluster.start_processes(volume.mirror, *volume.controllers)
+    volume.cluster.wait_for_health("db", excluded_server=volume.primary)
+    assert read_range(volume.handle, BLOCK_SIZE) == OLD_BLOCK
+
+
+def test_writer_is_a_witness_for_a_blank_segment(volume):
+    cluster = volume.cluster
+    blank = cluster.cli.run("volume", "create", "segmented", "--zone", "a", "--size", "2MiB",
+                            "--segment-size", "1MiB")["segments"][1]
+    handle = connect_nbd(cluster.attach_volume("segmented"))
+    write_range(handle, OLD_BLOCK)
+    cluster.kill_processes(*volume.controllers)
+    cluster.kill_processes(blank["primary"], blank["mirror"])
+    cluster.start_processes(blank["primary"], *volume.controllers)
+    write_range(handle, NEW_BLOCK, MIB)
+    assert read_range(handle, 2 * BLOCK_SIZE, MIB) == NEW_BLOCK + bytes(BLOCK_SIZE)
+
+
 def test_forced_removal_releases_the_peer(volume):
     cluster = volume.cluster
     cluster.kill_processes(*volume.controllers)

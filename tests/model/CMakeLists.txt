@@ -37,7 +37,8 @@ add_model_test(writers departures holds)
 add_model_controls(writers BUGS READ_UNSETTLED NO_WRITER_FLUSH NO_WRITER_ON_MIRROR)
 
 add_model_test(succession old_disk holds)
-add_model_controls(succession BUGS SKIP_CONTROLLER IGNORE_MIN_NUMBER IGNORE_LOCK)
+add_model_controls(succession BUGS SKIP_CONTROLLER IGNORE_MIN_NUMBER IGNORE_LOCK
+                   OFFER_WITHOUT_SEQUENCE)
 
 add_model_test(segments two_clients holds)
 add_model_controls(segments BUGS SKIP_UNCLAIMED_SEGMENTS SKIP_CLAIMED_SEGMENTS SKIP_LATE_CHECK

@@ -139,10 +139,17 @@ void ConfigManager::check_failover(VolumeId id) {
   const pb::VolumeRecord* record = zone_.volumes.find(id);
   if (record == nullptr || record->is_deleted() || record->is_unconfirmed() || is_changing(id))
     return;
-  if (should_fail_over(id, zone_.nodes.get_node(NodeId(record->primary_node_id())),
-                       zone_.nodes.get_node(NodeId(record->mirror_node_id())))) {
-    commit_swap(*record);
+  const Failover failover =
+      decide_failover(id, zone_.nodes.get_node(NodeId(record->primary_node_id())),
+                      zone_.nodes.get_node(NodeId(record->mirror_node_id())));
+  if (failover == Failover::kNone) return;
+  if (failover == Failover::kPreferred) {
+    // The role's own load may be what makes either member slow, and a client may reach only one.
+    const Time now = runtime_.get_time();
+    if (takeovers_.is_held_down(id, now) || slow_primary_swaps_.is_held_down(id, now)) return;
+    slow_primary_swaps_.record_takeover(id, now);
   }
+  commit_swap(*record);
 }
 
 void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& proposal) {
@@ -185,7 +192,7 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
     case pb::Proposal::SWAP_ROLES:
       if (sender_id == record->primary_node_id() &&
           !takeovers_.is_held_down(id, runtime_.get_time()) &&
-          can_become_primary(id, zone_.nodes.get_node(NodeId(record->mirror_node_id())))) {
+          can_accept_planned_swap(id, zone_.nodes.get_node(NodeId(record->mirror_node_id())))) {
         commit_swap(*record);
       }
       return;

@@ -71,6 +71,7 @@ class ConfigManager {
   absl::flat_hash_map<VolumeId, Change> changes_;
   TombstoneCollector tombstones_;
   TakeoverHistory takeovers_;
+  TakeoverHistory slow_primary_swaps_;
   std::vector<Observer> observers_;
   Counters counters_;
 };

@@ -298,8 +298,8 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
         !heartbeat.client_address().empty() &&
         heartbeat.client_address() == session.channel.get_client_address();
   }
-  const bool was_resigning = std::exchange(node.is_resigning, heartbeat.is_resigning());
-  resigning_node_count_ += (node.is_resigning ? 1 : 0) - (was_resigning ? 1 : 0);
+  resigning_node_count_ += (heartbeat.is_resigning() ? 1 : 0) - (node.is_resigning() ? 1 : 0);
+  const NodeHealth previous_health = std::exchange(node.reported_health, decode_health(heartbeat));
   const std::vector<VolumeId> changed_ids = update_conditions(node, heartbeat);
   record_purged_copies(zone_, node, heartbeat);
   if (update_kept_copies(node, heartbeat, is_first)) zone_.nodes.store_record(node.get_id());
@@ -311,7 +311,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   for (const std::uint64_t id : heartbeat.undersized_volume_ids()) node.undersized_ids.emplace(id);
   if (!node.is_up()) {
     set_liveness(session, Liveness::kUp);
-  } else if (is_first || was_resigning != node.is_resigning) {
+  } else if (is_first || previous_health != node.reported_health) {
     report_node_changed(node.get_id());
   } else {
     for (const VolumeId id : changed_ids) handlers_.on_member_changed(id);

@@ -86,7 +86,7 @@ class NodeService {
   void handle_message(NodeId id, const pb::NodeToController& message);
   bool try_send(NodeId id, const pb::ControllerToNode& message);
   void handle_heartbeat(Session& session, const pb::Heartbeat& heartbeat);
-  // Returns the volumes for which should_fail_over() may have become true.
+  // Returns the volumes for which decide_failover() may have changed.
   std::vector<VolumeId> update_conditions(NodeState& node, const pb::Heartbeat& heartbeat);
   void handle_closed(NodeId id, bool has_exited);
   void handle_exited(NodeId id, std::uint64_t incarnation);

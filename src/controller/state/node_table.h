@@ -12,6 +12,7 @@
 #include "controller/nodes/failure_detector.h"
 #include "controller/state/record_writer.h"
 #include "protocol/controller_record.pb.h"
+#include "protocol/node_health.h"
 #include "protocol/node_record.pb.h"
 
 namespace bulkhead {
@@ -24,7 +25,7 @@ struct NodeState {
   pb::NodeRecord record;  // May be ahead of etcd.
   pb::DiskMark stored_mark;
   Liveness liveness = Liveness::kUnknown;
-  bool is_resigning = false;
+  NodeHealth reported_health = NodeHealth::kHealthy;
   // The node's replicas that are not paired.
   absl::btree_map<VolumeId, pb::ReplicaCondition::State> conditions;
   absl::btree_map<VolumeId, std::uint64_t> bad_block_counts;  // None is 0.
@@ -38,6 +39,7 @@ struct NodeState {
   [[nodiscard]] const pb::Member& get_member() const { return record.description().member(); }
   [[nodiscard]] NodeId get_id() const { return NodeId(get_member().node_id()); }
   [[nodiscard]] bool is_up() const { return liveness == Liveness::kUp; }
+  [[nodiscard]] bool is_resigning() const { return reported_health != NodeHealth::kHealthy; }
   [[nodiscard]] bool is_presumed_down() const {
     return liveness == Liveness::kSuspected || liveness == Liveness::kDown;
   }

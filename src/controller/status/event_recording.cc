@@ -20,7 +20,7 @@ pb::Event::Cause diagnose_member(const ZoneState& zone, const pb::VolumeRecord& 
   if (!is_usable_state(member->get_condition(id))) {
     return pb::Event::REPLICA_UNUSABLE;
   }
-  if (member->is_resigning) return pb::Event::MEMBER_RESIGNED;
+  if (member->is_resigning()) return pb::Event::MEMBER_RESIGNED;
   const bool is_lone = peer != nullptr && peer->get_condition(id) == pb::ReplicaCondition::LONE;
   return is_lone ? pb::Event::OUT_OF_SYNC : pb::Event::PLANNED;
 }

@@ -403,7 +403,7 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     // Until the first heartbeat of a new process, the liveness is that of its predecessor.
     entry.set_is_up(node.is_up() &&
                     node.record.mark().incarnation() >= node.record.start_incarnation());
-    entry.set_is_resigning(node.is_up() && node.is_resigning);
+    entry.set_is_resigning(node.is_up() && node.is_resigning());
     entry.set_incarnation(node.record.start_incarnation());
     entry.set_primary_count(usage.primary_count);
     entry.set_mirror_count(usage.volume_ids.size() - usage.primary_count);

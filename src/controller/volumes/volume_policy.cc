@@ -1,5 +1,7 @@
 #include "controller/volumes/volume_policy.h"
 
+#include "common/injected_bug.h"
+
 namespace bulkhead {
 namespace {
 
@@ -55,26 +57,31 @@ bool may_serve(VolumeId id, const NodeState& member) {
   return member.liveness != Liveness::kDown && member.get_condition(id) != Condition::UNUSABLE;
 }
 
-bool can_become_primary(VolumeId id, const NodeState& member) {
-  return is_usable(id, member) && !member.is_resigning;
+bool can_accept_planned_swap(VolumeId id, const NodeState& member) {
+  return is_usable(id, member) && !member.is_resigning();
 }
 
 bool can_take_over(VolumeId id, const NodeState& primary, const NodeState& mirror) {
+  if (!is_operational(mirror.reported_health)) return false;
+  if (mirror.is_resigning() && is_bug_injected("exclude_slow_primary")) return false;
   // Only a primary can be verified by its writer, so that role is its chance to serve.
-  return can_become_primary(id, mirror) ||
-         (is_unproven(id, mirror) && !mirror.is_resigning && !is_usable(id, primary));
+  return is_usable(id, mirror) || (is_unproven(id, mirror) && !is_usable(id, primary));
 }
 
-bool should_fail_over(VolumeId id, const NodeState& primary, const NodeState& mirror) {
-  if (!can_take_over(id, primary, mirror)) return false;
-  if (!may_serve(id, primary)) return true;
+Failover decide_failover(VolumeId id, const NodeState& primary, const NodeState& mirror) {
+  if (!can_take_over(id, primary, mirror)) return Failover::kNone;
+  if (!may_serve(id, primary) || primary.reported_health == NodeHealth::kHung)
+    return Failover::kRequired;
   // A mirror that is paired has just verified its primary, whose report is on its way.
-  if (is_unproven(id, primary)) return mirror.get_condition(id) == Condition::LONE;
-  return primary.is_resigning && is_paired(id, primary, mirror);
+  if (is_unproven(id, primary))
+    return mirror.get_condition(id) == Condition::LONE ? Failover::kRequired : Failover::kNone;
+  if (mirror.reported_health >= primary.reported_health || !is_paired(id, primary, mirror))
+    return Failover::kNone;
+  return is_operational(primary.reported_health) ? Failover::kPreferred : Failover::kRequired;
 }
 
 bool may_lose_primaries(const NodeState& node) {
-  return node.liveness == Liveness::kDown || node.is_resigning || !node.conditions.empty();
+  return node.liveness == Liveness::kDown || node.is_resigning() || !node.conditions.empty();
 }
 
 pb::Volume::Health get_health(VolumeId id, const NodeState& primary, const NodeState& mirror) {

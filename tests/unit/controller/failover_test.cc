@@ -150,11 +150,59 @@ TEST_F(FailoverTest, UnusablePrimaryIsDemoted) {
 
 TEST_F(FailoverTest, ResigningPrimaryHandsOverOnlyToAPairedMirror) {
   mirror_.set_condition(id_, pb::ReplicaCondition::LONE);
-  primary_.is_resigning = true;
+  primary_.health = NodeHealth::kSlow;
   world_.run_for(2s);
   EXPECT_FALSE(mirror_.is_primary(id_));
   mirror_.set_condition(id_, pb::ReplicaCondition::PAIRED);
   EXPECT_LT(wait_until([&] { return mirror_.is_primary(id_); }), 20ms);
+}
+
+TEST_F(FailoverTest, SlowMirrorReplacesADeadPrimary) {
+  mirror_.health = NodeHealth::kSlow;
+  world_.run_for(1s);
+  primary_.process.pause();
+  EXPECT_FALSE(has_overlapping_primaries());
+}
+
+TEST_F(FailoverTest, SlowMirrorReplacesAHungPrimaryAlthoughTheyAreNotPaired) {
+  primary_.health = mirror_.health = NodeHealth::kSlow;
+  mirror_.set_condition(id_, pb::ReplicaCondition::LONE);
+  world_.run_for(1s);
+  primary_.health = NodeHealth::kHung;
+  EXPECT_FALSE(has_overlapping_primaries());
+}
+
+TEST_F(FailoverTest, HungMirrorReplacesNoPrimary) {
+  mirror_.health = NodeHealth::kHung;
+  world_.run_for(1s);
+  for (const NodeHealth health : {NodeHealth::kSlow, NodeHealth::kHung, NodeHealth::kStopping}) {
+    primary_.health = health;
+    world_.run_for(2s);
+  }
+  EXPECT_EQ(get_volume("v").config().epoch(), 1);
+}
+
+TEST_F(FailoverTest, RolesDoNotFlapBetweenSlowMembers) {
+  mirror_.health = NodeHealth::kSlow;
+  world_.run_for(1s);
+  primary_.health = NodeHealth::kSlow;
+  world_.run_for(5s);
+  EXPECT_EQ(get_volume("v").config().epoch(), 1);
+  // Whichever member serves the reads is the slow one.
+  for (int round = 0; round < 10; ++round) {
+    for (FakeNode* node : {&primary_, &mirror_})
+      node->health = node->is_primary(id_) ? NodeHealth::kSlow : NodeHealth::kHealthy;
+    world_.run_for(5s);
+  }
+  EXPECT_EQ(get_volume("v").config().epoch(), 2);
+}
+
+TEST_F(FailoverTest, SlowMirrorKeepsTheRoleThatItHasTakenOverForItsClient) {
+  mirror_.health = NodeHealth::kSlow;
+  world_.run_for(1s);
+  mirror_.propose(pb::Proposal::TAKE_OVER, id_, Epoch(1));
+  world_.run_for(5s);
+  EXPECT_EQ(get_volume("v").config().epoch(), 2);
 }
 
 TEST_F(FailoverTest, StoppedPrimaryIsReplacedWithoutALeaseWait) {

@@ -72,7 +72,7 @@ void FakeNode::send_heartbeat() {
   heartbeat_times_.push_back(process.get_time());
   *heartbeat.mutable_mark() = mark;
   heartbeat.set_applied_update_number(applied_update_number_);
-  heartbeat.set_is_resigning(is_resigning);
+  encode_health(health, heartbeat);
   heartbeat.set_is_stopped(is_stopped);
   heartbeat.set_client_address(is_behind_proxy ? "proxy" : link_.get_client_address());
   for (const VolumeId id : undersized_ids) heartbeat.add_undersized_volume_ids(id);

@@ -47,7 +47,7 @@ class FakeNode {
   std::string refusal;  // The last one.
   pb::Registered last_registered;
   bool is_restart = false;
-  bool is_resigning = false;
+  NodeHealth health = NodeHealth::kHealthy;
   Duration flush_time{};  // Delays the first heartbeat, and each acknowledgement.
   bool is_stopped = false;
   bool keeps_set_aside_copy = false;  // After a promotion.

@@ -538,5 +538,118 @@ TEST_F(SchedulerTest, ResignedSourceLosesItsCutoverToTheOtherMember) {
   EXPECT_EQ(scheduler_.issue_grants(1, 1, now_).copies_size(), 1);
 }
 
+// Nodes 2 and 3 are the possible targets.
+class NodeHealthTest : public SchedulerTest {
+ protected:
+  void SetUp() override {
+    SchedulerTest::SetUp();
+    pb::NodeDescription& description = descriptions_.emplace_back(descriptions_[2]);
+    description.mutable_member()->set_node_id(4);
+    description.mutable_member()->set_server_name("server-3");
+    description.set_rack("rack-3");
+    scheduler_.add_node(description);
+    scheduler_.set_registered_nodes(descriptions_);
+    reports_[3];
+  }
+
+  void set_health(std::initializer_list<NodeIndex> indexes, NodeHealth health) {
+    for (const NodeIndex index : indexes) encode_health(health, reports_.at(index));
+  }
+  void report_degraded_peer() {
+    pb::ReplicaReport& replica = *reports_[1].add_degraded_replicas();
+    replica = reports_[0].degraded_replicas(0);
+    replica.set_peer_node_id(1);
+  }
+  // Runs until the grants have settled.
+  std::optional<NodeIndex> find_target(NodeIndex source = 0) {
+    run_for(seconds(3));
+    const pb::Grants grants = scheduler_.issue_grants(source, 1, now_);
+    if (grants.copies().empty() || grants.copies(0).bytes_per_second() == 0) return std::nullopt;
+    return grants.copies(0).target().node_id() - 1;
+  }
+  std::set<std::uint64_t> place_volumes() {
+    run_for(seconds(1));
+    std::set<std::uint64_t> node_ids;
+    pb::PlaceVolume request;
+    request.set_size_bytes(50 * kGiB);
+    for (int count = 0; count < 4; ++count) {
+      request.set_volume_id(++last_volume_id_);
+      const pb::Placed placed = scheduler_.place_volume(request, now_).value();
+      node_ids.insert({placed.primary_node_id(), placed.mirror_node_id()});
+    }
+    return node_ids;
+  }
+
+  std::uint64_t last_volume_id_ = 100;
+};
+
+TEST_F(NodeHealthTest, SlowNodeIsTheLastChoiceOfTargetAndAHungOneIsNone) {
+  reports_[3].set_provisioned_bytes(kTiB / 2);
+  set_health({2, 3}, NodeHealth::kHung);
+  stop_node(1);
+  degrade_volume(/*has_waiting_writer=*/true);
+  EXPECT_EQ(find_target(), std::nullopt);
+  set_health({2}, NodeHealth::kHealthy);
+  EXPECT_EQ(find_target(), 2);
+  set_health({2}, NodeHealth::kSlow);
+  set_health({3}, NodeHealth::kHealthy);
+  EXPECT_EQ(find_target(), 3);
+  set_health({3}, NodeHealth::kHung);
+  EXPECT_EQ(find_target(), 2);
+}
+
+TEST_F(NodeHealthTest, SlowTargetThatHoldsACopyIsPreferredToAnotherSlowOne) {
+  set_health({2, 3}, NodeHealth::kSlow);
+  reports_[3].set_provisioned_bytes(kTiB);
+  pb::CandidateReport& candidate = *reports_[3].add_candidates();
+  candidate.set_volume_id(kVolumeId);
+  candidate.set_size_bytes(kGiB);
+  stop_node(1);
+  degrade_volume(/*has_waiting_writer=*/true);
+  EXPECT_EQ(find_target(), 3);
+}
+
+TEST_F(NodeHealthTest, SlowMemberIsTheSourceRatherThanAHungOne) {
+  set_health({0}, NodeHealth::kHung);
+  set_health({1}, NodeHealth::kSlow);
+  degrade_volume(/*has_waiting_writer=*/true).set_is_primary(true);
+  report_degraded_peer();
+  reports_[1].mutable_degraded_replicas(0)->set_is_primary(false);
+  EXPECT_NE(find_target(1), std::nullopt);
+}
+
+TEST_F(NodeHealthTest, SlowMemberStaysTheSourceIfOnlyItHasATarget) {
+  for (const NodeIndex index : {2, 3}) {
+    descriptions_[index].set_rack("rack-0");
+    scheduler_.add_node(descriptions_[index]);
+  }
+  set_health({1}, NodeHealth::kSlow);
+  degrade_volume(/*has_waiting_writer=*/true);
+  report_degraded_peer();
+  const std::optional<NodeIndex> target = find_target(1);
+  ASSERT_NE(target, std::nullopt);
+  reports_[1].set_applied_grants_number(scheduler_.issue_grants(1, 1, now_).number());
+  pb::CopyReport& copy = *reports_[1].add_copies();
+  copy.set_volume_id(kVolumeId);
+  copy.set_target_node_id(*target + 1);
+  scheduler_.handle_report(1, reports_[1], now_);
+  EXPECT_TRUE(scheduler_.get_queue().find_task(kVolumeId)->is_assigned_to(1, *target));
+}
+
+TEST_F(NodeHealthTest, NewVolumesGoToSlowNodesOnlyIfThereAreNoOthers) {
+  set_health({0, 1}, NodeHealth::kSlow);
+  EXPECT_EQ(place_volumes(), (std::set<std::uint64_t>{3, 4}));
+  set_health({2, 3}, NodeHealth::kHung);
+  EXPECT_EQ(place_volumes(), (std::set<std::uint64_t>{1, 2}));
+}
+
+TEST_F(NodeHealthTest, NodeWithoutALeaseIsAvoidedUnlessTheControllerIsDown) {
+  reports_[0].set_has_no_lease(true);
+  EXPECT_FALSE(place_volumes().contains(1));
+  for (auto& [index, report] : reports_) report.set_has_no_lease(true);
+  EXPECT_TRUE(place_volumes().contains(1));
+  EXPECT_TRUE(scheduler_.get_zone().get_node(0).is_healthy());
+}
+
 }  // namespace
 }  // namespace bulkhead::placement

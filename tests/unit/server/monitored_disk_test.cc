@@ -58,10 +58,10 @@ bool is_slow_under_load(Duration service_time, int queue_depth, bool has_hung_wr
     disk.are_writes_hung = true;
     monitored.write(0, {Buffer::allocate_zeroed(4 * kKiB)}, Disk::Durability::kDurable,
                     [](const Status&) {});
-    return world.run_until([&] { return monitored.check_slowness(); }, 10s);
+    return world.run_until([&] { return monitored.check_health() != NodeHealth::kHealthy; }, 10s);
   }
   world.run_for(10s);
-  return monitored.check_slowness();
+  return monitored.check_health() != NodeHealth::kHealthy;
 }
 
 // Like a write cache without FUA: the writes that arrive during a flush share the next one.
@@ -113,7 +113,7 @@ bool is_ever_slow_with_merged_flushes(Duration time_per_mebibyte) {
   start_writes();
   for (int round = 0; round < 120; ++round) {
     world.run_for(250ms);
-    if (monitored.check_slowness()) return true;
+    if (monitored.check_health() != NodeHealth::kHealthy) return true;
   }
   return false;
 }

@@ -641,7 +641,7 @@ TEST_F(NodeTest, HungDiskResignsAndItsPeerReportsIt) {
   servers[1].medium->get_options().is_hung = true;
   start_write(volume_, kFirstBlock, 'b');
   world.run_for(6s);
-  EXPECT_TRUE(servers[1].report.is_resigning());
+  EXPECT_EQ(decode_health(servers[1].report), NodeHealth::kHung);
   EXPECT_FALSE(servers[0].report.is_resigning());
   EXPECT_EQ(servers[0].report.slow_node_ids_size(), 1);
 }

@@ -93,6 +93,55 @@ TEST_F(SlowDiskTest, CutoverOutlastsSlowFlushesOfItsSource) {
   EXPECT_FALSE(has_proposal(pb::Proposal::UNSEAL));
 }
 
+TEST_F(SlowDiskTest, SlowTargetGetsTheCutover) {
+  set_flush_time(2, 400ms);
+  Store& store = *servers[2].shard->get_store();
+  const auto keep_disk_busy = [&] {
+    store.set_node_metadata(std::string(store.get_node_metadata()));
+    store.flush([] {});
+    world.run_for(100ms);
+  };
+  for (int round = 0; round < 60; ++round) keep_disk_busy();
+  ASSERT_EQ(decode_health(servers[2].report), NodeHealth::kSlow);
+  kill_server(1);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  for (int round = 0; round < 100; ++round) keep_disk_busy();
+  EXPECT_TRUE(has_proposal(pb::Proposal::CUTOVER));
+}
+
+TEST_F(SlowDiskTest, DiskWhoseOperationsAllTakeSecondsIsSlowUntilItHangs) {
+  set_flush_time(1, 4s);
+  ASSERT_TRUE(write_value(volume_, kBlock, 'b'));
+  for (int round = 0; round < 10; ++round) start_write(volume_, kBlock, 'c');
+  world.run_for(6s);
+  const auto get_health = [&] { return decode_health(servers[1].report); };
+  EXPECT_FALSE(world.run_until([&] { return get_health() != NodeHealth::kSlow; }, 15s));
+  servers[1].medium->get_options().is_hung = true;
+  EXPECT_TRUE(world.run_until([&] { return get_health() == NodeHealth::kHung; }, 10s));
+}
+
+TEST_F(SlowDiskTest, NodeThatCannotStoreACounterFloorDoesNotRegisterAgain) {
+  servers[3].medium->get_options().is_hung = true;
+  pb::ControllerToNode message;
+  message.mutable_registered()->set_counter_floor(1000);
+  servers[3].controller_connection->send(message);
+  world.run_for(1s);
+  const std::uint64_t incarnation = servers[3].incarnation;
+  world.get_fabric().reset_connections(get_host(3));
+  world.run_for(10s);
+  EXPECT_EQ(servers[3].incarnation, incarnation);
+  servers[3].medium->get_options().is_hung = false;
+  world.run_for(3s);
+  EXPECT_GT(servers[3].incarnation, incarnation);
+}
+
+TEST_F(SlowDiskTest, NodeReportsThatItHasNoLease) {
+  servers[3].gets_leases = false;
+  world.run_for(2s);
+  EXPECT_TRUE(servers[3].report.has_no_lease());
+  EXPECT_FALSE(servers[2].report.has_no_lease());
+}
+
 class HungTargetTest : public SlowDiskTest {
  protected:
   void SetUp() override {

@@ -43,6 +43,18 @@ class WitnessTest : public testing::Test, public ScriptedZone {
     ASSERT_NO_FATAL_FAILURE(supersede_writer_and_restore_disk());
     start_server(0);
   }
+  // Returns when the client has just been offered its writer number.
+  void start_first_write_without_reply(AttachedVolume& volume) {
+    bool is_accepted = false;
+    world.get_fabric().set_observer([&](const sim::SentFrame& sent) {
+      pb::ClientMessage message;
+      is_accepted |= sent.sender.role == Role::kAgent && sent.frame.parse_into(message) &&
+                     message.has_accepted_writer_number();
+    });
+    start_write(volume, {kBlockSize, kBlockSize}, 'c');
+    EXPECT_TRUE(world.run_until([&] { return is_accepted; }, 10s));
+    world.get_fabric().set_observer({});
+  }
   void crash_members_and_writer() {
     get_client_process(0).pause();
     kill_server(0);
@@ -159,6 +171,33 @@ TEST_F(WitnessTest, SuccessorVerifiesIt) {
   kill_server(1);
   restart_server(0);
   EXPECT_EQ(read_value(successor, kWitnessedBlock), 'b');
+}
+
+// The client has read, another has written since, and the client's own first write has no reply.
+TEST_F(WitnessTest, WriterWithoutAReplyDoesNotVerifyAnOldDisk) {
+  AttachedVolume& successor = open_client();
+  ASSERT_EQ(read_value(successor, kWitnessedBlock), 'a');
+  const sim::Medium::Image image = servers[0].medium->get_image();
+  get_client_process(1).pause();
+  ASSERT_TRUE(write_value(writer_, kWitnessedBlock, 'b'));
+  get_client_process(1).resume();
+  start_first_write_without_reply(successor);
+  crash_members_and_writer();
+  servers[0].medium->restore(image);
+  start_server(0);
+  EXPECT_EQ(read_value(successor, kWitnessedBlock), std::nullopt);
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kSuspect);
+}
+
+TEST_F(WitnessTest, WriterOfABlankVolumeVerifiesIt) {
+  config.set_volume_id(kVolumeId + 1);
+  commit_epoch(2, 3, {2, 3});
+  world.run_for(1s);
+  AttachedVolume& writer = open_client();
+  start_first_write_without_reply(writer);
+  kill_server(3);
+  restart_server(2);
+  EXPECT_EQ(read_value(writer, kWitnessedBlock), 0);
 }
 
 TEST_F(WitnessTest, SuccessorWaitsForTheControllerAndMeanwhileSupersedesNobody) {

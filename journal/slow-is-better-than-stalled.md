@@ -1,0 +1,48 @@
+# Slow is better than stalled
+
+## The problem
+
+Three tests on real processes, with disks that `nbdkit` delays by 150 ms, each stopped a tenant's I/O although enough servers worked:
+
+- With every disk slow, one crash stalled writes without end, as `no_target`.
+- A hung primary with a slow mirror was never replaced, and nothing showed as degraded.
+- After the primary's death, reads waited for a whole copy if the mirror was slow.
+
+A server sent one flag, `is_resigning`, for three states: slow, hung and stopping. Each reader took the worst meaning, and excluded the server.
+A fourth test showed placement choosing a server that the controller had declared down, so that first writes waited 10 s.
+
+## The decision
+
+`NodeHealth` orders the states once, and both services compare with it. A server adds the cause to the flag, which a program of 0.4.0 ignores. A flag
+without a cause counts as stopping, which is how 0.4.0 treated it, so no feature level is needed.
+
+The exclusion was in more places than the three tests showed. Reading the code for the kind found these:
+
+| Place | Effect |
+|---|---|
+| The source refused to seal while its target said that its disk was slow | Admitting slow targets in placement alone would have changed `no_target` into a copy that never ends. The notice on the recovery port now means hung |
+| A slow server sent no signs of life before its first heartbeat | It counted as down after each change of leader |
+| Only the healthier member was tried as the source | If only the slow member's rack left a target, the volume waited. The fallback must also be exempt from the rule that moves a copy to the healthier source, or it restarts with each report |
+| Room was made only on healthy servers | A full zone with slow disks made none |
+
+## Options
+
+**What is hung.** A fixed 3 s makes a disk whose operations all take 4 s alternate between slow and hung, and every hung moment gives up the seal. The timeout is
+therefore twice the longest wait that the disk has completed since it became slow, from 3 to 30 s. A disk that hangs twice in a row is noticed later the second time, and is still ranked
+below healthy ones meanwhile.
+
+**Flapping.** Equal states never swap. That is not enough: reads can be what makes a primary slow, and a client that reaches only the slow member would be sent back at once to the one that it
+cannot reach. A swap away from a primary that is only slow therefore has the hold-down of a takeover. It has its own table, so that it delays no maintenance.
+
+**The controller's verdict.** It could travel in each placement request (up to 2,000 ids in each of 140,000 creates), or through etcd (placement reads the nodes every 10 s). Instead the server reports that it has no lease,
+which lapses when the controller's verdict falls, and this also covers copies. It is a rank and no exclusion, and counts only while at least half of the servers have a lease: a change of leader would
+otherwise end every standby. For the same reason a server that already holds a copy remains a prepared target.
+
+**Moves.** A drain or a rebalancing still takes no slow target. Nobody is stalled, and the replica would have to move again.
+
+## The check
+
+The simulator's faults lasted 12 s at most, and it demanded progress only after they had ended, so it could see none of this. Its gray failure lasts until the guests have made progress.
+
+Its first 1,500 seeds found a fault that reading had missed. A server whose disk hangs during a rebuild of etcd could not store the counter floor, so the rebuild ended without it. Its next registration
+resumed the rebuild, and the zone had no controller for as long as the disk hung. Such a server now registers only once the floor is stored.
