@@ -702,6 +702,45 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DefaultLayout"}}}
       responses: {"200": *default_layout, default: *error}
+  /v1/zones/{zone}/recovery/witness-timeout:
+    parameters: [*timeout, *zone]
+    get:
+      operationId: get_witness_timeout
+      summary: Show how long a restarted replica waits for a server that stays down (operators)
+      responses:
+        "200": &witness_timeout
+          description: The timeout
+          content: {application/json: {schema: {$ref: "#/components/schemas/WitnessTimeout"}}}
+        default: *error
+    put:
+      operationId: set_witness_timeout
+      summary: State that the zone's disks are never restored from images (operators)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WitnessTimeout"}}}
+      responses: {"200": *witness_timeout, default: *error}
+  /v1/zones/{zone}/recovery/release-awaited:
+    parameters: [*timeout, *zone]
+    post:
+      operationId: release_awaited
+      summary: Serve the volumes whose restarted replica waits for a server that is down (operators)
+      description: >-
+        The caller states that no disk was restored from an image. Such a disk could lack
+        acknowledged writes.
+      responses:
+        "200":
+          description: The outcome. The counts are of volumes and segments.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [awaited_servers, released_count, refused_count]
+                properties:
+                  awaited_servers: {type: array, items: {type: string}}
+                  released_count: {type: integer}
+                  refused_count: {type: integer, description: A standby has writes that the replica lacks}
+        default: *error
   /v1/zones/{zone}/rebuild:
     parameters: [*timeout, *zone]
     post:
@@ -965,6 +1004,16 @@ components:
       minimum: 0
       maximum: 17592186044416
       multipleOf: 1048576
+    WitnessTimeout:
+      type: object
+      additionalProperties: false
+      required: [witness_timeout_seconds]
+      properties:
+        witness_timeout_seconds:
+          type: number
+          minimum: 0
+          maximum: 86400
+          description: 0 turns it off, which is the default. Otherwise it is at least 1.
     DefaultLayout:
       type: object
       additionalProperties: false

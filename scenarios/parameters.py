@@ -33,6 +33,8 @@ class Parameters:
     # Whether every writer writes at the start of each fault. With few volumes, chance would
     # otherwise decide whether a write meets a failure before its detection.
     writes_at_mark: bool = False
+    # Whether the load's clients lose their state at the start of each fault, as in a power loss.
+    restarts_at_mark: bool = False
     # The budget of each zone, as a fraction of the sum of its servers' bandwidths.
     budget_fraction: float = 0.2
     # If not None, a lower limit for copies alone, as a fraction of the same sum.

@@ -121,7 +121,7 @@ def run_under_load(
         load = cleanup.push(TenantLoad(
             testbed.cluster, attachments, iops=parameters.iops, seed=result.seed,
             threads=parameters.load_thread_count, stall_threshold="100ms",
-            write_at_mark=parameters.writes_at_mark))
+            write_at_mark=parameters.writes_at_mark, restart_at_mark=parameters.restarts_at_mark))
         # Not in a `with` statement, which would leave the process behind if the prefill failed.
         load.__enter__()
         scenario.prepare_zone(testbed)

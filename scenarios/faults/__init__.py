@@ -3,7 +3,7 @@ from scenarios.faults.domain_loss import DomainLoss
 from scenarios.faults.gray_failure import GrayFailure
 from scenarios.faults.link_flap import IsolationFlap, LinkCut, LinkFlap
 from scenarios.faults.mass_loss import MassLoss
-from scenarios.faults.outages import ControlPlaneOutage, PowerBlip
+from scenarios.faults.outages import ControlPlaneOutage, PowerBlip, PowerBlipWithLosses
 from scenarios.faults.placement_outage import PlacementOutage
 from scenarios.faults.random_faults import RandomFaults
 from scenarios.faults.server_failure import ServerFailure
@@ -21,6 +21,7 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "sick-zone": SickZone,
     "control-plane-outage": ControlPlaneOutage,
     "power-blip": PowerBlip,
+    "power-blip-with-losses": PowerBlipWithLosses,
     "gray-failure": GrayFailure,
     "random-faults": RandomFaults,
     "soak": Soak,

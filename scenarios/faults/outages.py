@@ -2,12 +2,16 @@
 
 import random
 import time
+from dataclasses import replace
 
 from harness import Process
 from scenarios.faults.base import Scenario, find_maximum
-from scenarios.measures import compute_counter_increase, summarize_stalls
+from scenarios.measures import compute_counter_increase, compute_quantile, summarize_stalls
+from scenarios.parameters import Parameters
 from scenarios.run import Run
-from scenarios.testbed import CONTROL_PLANE_ROLES
+from scenarios.testbed import CONTROL_PLANE_ROLES, get_names
+
+WITNESS_TIMEOUT_SECONDS = 10
 
 
 class ControlPlaneOutage(Scenario):
@@ -87,3 +91,56 @@ class PowerBlip(Scenario):
             "seconds_to_full_redundancy": self.redundant_at - self.restored_at,
             "recovery_bytes": compute_counter_increase(
                 run.monitor.counters, self.restored_at, self.final_listing.started_at)}
+
+
+class PowerBlipWithLosses(Scenario):
+    """The compute hosts lose power too, and 1% of the servers stay dead."""
+
+    is_whole_zone_affected = True
+
+    @classmethod
+    def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
+        if size == "small":
+            fill_sizes = (parameters.volume_size // 2, *parameters.fill_sizes[1:])
+            parameters = replace(parameters, fill_sizes=fill_sizes)
+        return replace(parameters, restarts_at_mark=True)
+
+    def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
+        return generator.sample(servers, max(1, round(len(servers) / 100)))
+
+    def inject_faults(self, run: Run) -> None:
+        testbed = run.testbed
+        testbed.api.call("PUT", "/v1/zones/a/recovery/witness-timeout",
+                         {"witness_timeout_seconds": WITNESS_TIMEOUT_SECONDS})
+        dead_names = get_names(self.victims)
+        processes = testbed.select_processes("server", *CONTROL_PLANE_ROLES)
+        run.record_event("power lost")
+        # A controller that saw a server exit would make its peers witnesses.
+        testbed.pause_processes(processes)
+        testbed.kill_processes(processes)
+        mark_index = run.add_mark()
+        time.sleep(run.scale_duration(10, minimum_seconds=2))
+        self.restored_at = run.record_event(f"power restored, except to {', '.join(dead_names)}")
+        run.add_write_gate(mark_index, self.restored_at, run.writer_ids)
+        testbed.start_processes(
+            [process for process in processes if process.name not in dead_names])
+        time.sleep(3 * WITNESS_TIMEOUT_SECONDS)
+        listing = run.record_write_gate(mark_index, self.victims)
+        self.lost_ids = listing.find_volumes_on(dead_names, member_count=2)
+        self.unavailable_ids = {volume_id for volume_id, volume in listing.volumes.items()
+                                if volume["health"] == "unavailable"}
+        run.record_event("the dead servers return")
+        testbed.start_processes(self.victims)
+
+    def evaluate(self, run: Run) -> None:
+        run.result.add_check("volumes with a live server that need an operator",
+                             len(self.unavailable_ids - self.lost_ids))
+        stalls = run.list_stalls(run.writer_ids - self.lost_ids, self.restored_at)
+        run.result.add_target(
+            "write stall after power returned: p99, s", compute_quantile(stalls, 0.99), "<=", 20)
+        awaiting_ids = run.initial_listing.find_volumes_on(get_names(self.victims)) - self.lost_ids
+        run.result.measures["after_power_returned"] = {
+            "write_stall": summarize_stalls(stalls),
+            "write_stall_of_the_dead_servers_volumes": summarize_stalls(
+                run.list_stalls(awaiting_ids, self.restored_at)),
+            "lost_volume_count": len(self.lost_ids)}

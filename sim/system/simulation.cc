@@ -9,6 +9,7 @@
 #include "sim/system/lost_block_checker.h"
 #include "sim/system/primary_checker.h"
 #include "sim/system/report_checker.h"
+#include "sim/system/restored_member.h"
 #include "sim/system/tracer.h"
 #include "sim/system/turn_checker.h"
 #include "sim/system/zone_filler.h"
@@ -225,6 +226,7 @@ class Simulation {
       run_gray_failure();
       if (!wait_for_recovery()) return;
     }
+    if (run_restored_member() && !wait_for_recovery()) return;
     // The audits read all snapshots from the stores at once, past the servers' limits on reads.
     verdict_.suspend_checks({"long_turn"});
     for (const auto& tenant : tenants_) {
@@ -273,12 +275,43 @@ class Simulation {
            });
   }
 
-  void run_gray_failure() {
+  std::vector<Guest*> list_drained_guests() {
     std::vector<Guest*> guests;
     for (const auto& tenant : tenants_) {
       if (tenant->is_drained()) guests.push_back(&tenant->get_guest());
     }
-    GrayFailure failure(workload_, std::move(guests));
+    return guests;
+  }
+
+  // Returns whether it has injected a fault.
+  bool run_restored_member() {
+    RestoredMember member(zone_, faults_.get_damager().get_victim());
+    if (!GrayFailure::is_tolerable(workload_, faults_.get_damager()) || !member.choose_peer())
+      return false;
+    const std::vector<Guest*> guests = list_drained_guests();
+    const auto run_guests = [&](Duration duration) {
+      for (Guest* guest : guests) guest->set_active(true);
+      run_for(duration);
+      for (Guest* guest : guests) guest->set_active(false);
+      run_for(2s);
+    };
+    faults_.get_operator().set_witness_timeout(1s);
+    run_guests(2s);
+    // The image then names no writer, so the next one's reads would not wait for a copy.
+    for (Guest* guest : guests) guest->replace_client();
+    if (!wait_for_recovery()) return true;
+    run_for(1s);
+    member.take_image();
+    run_guests(2s);
+    member.restart_victim();
+    for (const auto& restart_agent : workload_.agent_restarters) restart_agent();
+    run_guests(10s);
+    zone_.start();
+    return true;
+  }
+
+  void run_gray_failure() {
+    GrayFailure failure(workload_, list_drained_guests());
     run_for(random_.draw_duration(2s, 10s));
     failure.fail_server();
     wait_until_clear([&] { return failure.find_stall(); }, kGrayFailureTimeout);

@@ -57,6 +57,30 @@ void ZoneOperator::remove_victim() {
   world_.schedule(2s, [this, request] { zone_.call_until_answered(request); });
 }
 
+void ZoneOperator::set_witness_timeout(Duration timeout) {
+  pb::WitnessRequest statement;
+  statement.set_timeout_ms(to_milliseconds(timeout));
+  deny_old_disks(statement);
+}
+
+void ZoneOperator::release_awaited() {
+  pb::WitnessRequest statement;
+  statement.set_release_awaited(true);
+  deny_old_disks(statement);
+}
+
+void ZoneOperator::deny_old_disks(const pb::WitnessRequest& statement) {
+  const bool may_have_lost_mark =
+      damager_.get_victim().get_rollback_count() > 0 && zone_.get_etcd().get_erase_count() > 0;
+  if (may_have_unmarked_old_disk_ || may_have_lost_mark) return;
+  has_denied_old_disks_ = true;
+  spdlog::debug("WITNESS {}", statement.ShortDebugString());
+  pb::ControllerRequest request;
+  request.set_is_operator(true);
+  *request.mutable_witness() = statement;
+  zone_.get_controller_client().call(request, 3s, [](const auto&) {});
+}
+
 void ZoneOperator::begin_cleanup() {
   const bool was_restored = zone_.get_etcd().get_erase_count() > 0;
   if (is_victim_lost_ && (was_restored || world_.get_random().draw_chance(0.3))) {

@@ -25,6 +25,12 @@ class ZoneOperator {
   void remove_victim();
   // Promotes each restarted member that waits for the victim as its witness.
   void promote_survivors();
+  // These state that no disk is an old image, and do nothing in a run in which one may be, without
+  // a controller's mark to show it. The calls are not repeated.
+  void set_witness_timeout(Duration timeout);
+  void release_awaited();
+  [[nodiscard]] bool has_denied_old_disks() const { return has_denied_old_disks_; }
+  void expect_unmarked_old_disk() { may_have_unmarked_old_disk_ = true; }
 
   // Call it when the faults have stopped.
   void begin_cleanup();
@@ -43,6 +49,7 @@ class ZoneOperator {
   void remove_lost_victim();
   void remove_awaited_victim();
   void add_capacity();
+  void deny_old_disks(const pb::WitnessRequest& statement);
   void discard_copy(const ServerHost& server, PairId id, Sequence last_sequence);
 
   World& world_;
@@ -51,6 +58,8 @@ class ZoneOperator {
   std::vector<const Host*> drained_servers_;
   bool is_changing_mode_ = false;
   bool is_victim_lost_ = false;
+  bool has_denied_old_disks_ = false;
+  bool may_have_unmarked_old_disk_ = false;
 };
 
 }  // namespace bulkhead::sim

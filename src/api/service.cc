@@ -98,6 +98,7 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
   add_maintenance_routes(router_);
   add_layout_routes(router_);
   add_rebuild_routes(router_);
+  add_witness_routes(router_);
   add_token_routes(router_);
   add_page_routes(router_);
 }

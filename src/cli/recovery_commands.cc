@@ -1,5 +1,7 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <fmt/ranges.h>
 
 #include <thread>
 
@@ -16,6 +18,10 @@ namespace {
 
 using nlohmann::json;
 using enum Parameter::Kind;
+
+constexpr std::string_view kReleaseCondition =
+    "relies on no server's disk having been restored from an image, which could lack acknowledged "
+    "writes.";
 
 Status show_recovery_status(const CliSession& session) {
   int entry_limit = 20;
@@ -94,6 +100,22 @@ Result<double> parse_percentage(const std::string& text) {
                     text);
 }
 
+Result<double> parse_witness_timeout(const std::string& text) {
+  if (absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(text), "off")) return 0;
+  const Result<Duration> timeout = parse_duration(text);
+  if (timeout.ok() && *timeout > Duration::zero()) return to_seconds(*timeout);
+  return make_error(StatusCode::kInvalidArgument, "expected off or a time such as 30s, not {:?}",
+                    text);
+}
+
+std::string format_witness_timeout(const json& settings) {
+  const json seconds = settings.value("witness_timeout_seconds", json());
+  if (!seconds.is_number()) return "unknown";
+  if (seconds == 0) return "off";
+  return format_duration(from_seconds(seconds.get<double>())) +
+         ", which relies on no disk ever being restored from an image";
+}
+
 std::string format_settings(const json& status) {
   const json& settings = status.at("settings");
   return format_table(
@@ -102,6 +124,7 @@ std::string format_settings(const json& status) {
        {"Standby threshold", settings.value("standby_threshold_bytes", json(0)) == 0
                                  ? "default"
                                  : format_size_field(settings, "standby_threshold_bytes")},
+       {"Witness timeout", format_witness_timeout(settings)},
        {"Server cap", fmt::format("{:g}%", 100 * settings.at("server_cap").get<double>())}});
 }
 
@@ -118,12 +141,48 @@ Status configure_recovery(const CliSession& session) {
   }
   BULKHEAD_RETURN_IF_ERROR(
       arguments.parse_into("--server-cap", parse_percentage, changes["server_cap"]));
+  json witness_timeout;
+  BULKHEAD_RETURN_IF_ERROR(
+      arguments.parse_into("--witness-timeout", parse_witness_timeout, witness_timeout));
   const std::string target = session.get_zone_target("/recovery");
   BULKHEAD_ASSIGN_OR_RETURN(status,
                             std::ranges::all_of(changes, &json::is_null)
                                 ? session.api.call({"GET", target})
                                 : change_zone_settings(session, {"PATCH", target, changes}));
+  // The controller has this setting, and the others can be shown and changed without it.
+  const std::string timeout_target = target + "/witness-timeout";
+  const Result<json> timeout =
+      witness_timeout.is_null()
+          ? session.query_placement(timeout_target)
+          : session.api.call(
+                {"PUT", timeout_target, {{"witness_timeout_seconds", witness_timeout}}});
+  if (!timeout.ok() && !witness_timeout.is_null()) return timeout.status();
+  if (timeout.ok()) status["settings"].update(*timeout);
   return print_result(arguments, status, format_settings);
+}
+
+std::string format_release(const json& release) {
+  const auto names = release.at("awaited_servers").get<std::vector<std::string>>();
+  if (names.empty()) return "No volume waits for a server as its witness.";
+  std::string text = fmt::format(
+      "Released the volumes and segments that waited for {}: {}.\nThis {}", fmt::join(names, ", "),
+      format_field(release, "released_count"), kReleaseCondition);
+  if (release.at("refused_count") != 0) {
+    text +=
+        fmt::format("\n{} stay unavailable, because a standby has writes that their replica lacks.",
+                    format_field(release, "refused_count"));
+  }
+  return text;
+}
+
+Status release_awaited(const CliSession& session) {
+  if (!session.arguments.has("--force")) {
+    return make_error(StatusCode::kFailedPrecondition, "the release {}\nPass --force if none was.",
+                      kReleaseCondition);
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(
+      release, session.api.call({"POST", session.get_zone_target("/recovery/release-awaited")}));
+  return print_result(session.arguments, release, format_release);
 }
 
 Status prioritize_volume(const CliSession& session) {
@@ -215,8 +274,17 @@ CommandList list_recovery_commands() {
             {"--standby", kOptional, "on|off", "Keep lagging third copies of busy volumes"},
             {"--standby-threshold", kOptional, "SIZE",
              "The least data of a volume that gets one; 0 for the default"},
+            {"--witness-timeout", kOptional, "TIME|off",
+             "Release awaited volumes after this time. Only if disks are never restored from "
+             "images"},
             {"--server-cap", kOptional, "PERCENTAGE", "Of one server's bandwidth, for copies"}}},
           configure_recovery),
+      make_api_command(
+          {"recovery release-awaited",
+           "After a power loss, serve the volumes whose other server stays down",
+           "recovery release-awaited --force --zone a",
+           {zone, {"--force", kFlag, "", "State that no disk was restored from an image"}}},
+          release_awaited),
   };
 }
 

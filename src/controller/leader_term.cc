@@ -43,6 +43,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
 
 void LeaderTerm::handle_call(const AdminCallPointer& call) {
   if (zone_.needs_rebuild) return call->send_reply(make_rebuilding_error());
+  if (call->get_request().has_witness()) return witnesses_->handle_call(call);
   call->get_request().has_control_rebuild() ? control_rebuild(call) : admin_->handle_call(call);
 }
 
@@ -107,12 +108,17 @@ void LeaderTerm::start_services() {
                          [this](NodeId id, Callback on_settled) {
                            configs_->settle_proposals(id, std::move(on_settled));
                          },
+                     .on_survey_reply =
+                         [this](NodeId id, const pb::CopySurveyReply& reply) {
+                           witnesses_->handle_survey_reply(id, reply);
+                         },
                      .on_lost_records = [this] { request_rebuild(""); },
                      .on_late_report = [this] { request_rebuild(kResumedRebuild); }});
   configs_.emplace(runtime_, zone_, *nodes_);
   admin_.emplace(runtime_, network_, placement_, election_, zone_, *nodes_, *configs_);
   feature_level_raiser_.emplace(runtime_, etcd_, zone_, placement_.addresses.size(),
                                 [this] { nodes_->announce_feature_level(); });
+  witnesses_.emplace(runtime_, election_, zone_, *nodes_);
   zone_.events.start_loading();
   nodes_->start();
 }

@@ -4,6 +4,7 @@
 
 #include "controller/admin_service.h"
 #include "controller/nodes/feature_level_raiser.h"
+#include "controller/nodes/witness_releaser.h"
 #include "controller/rebuild/zone_rebuilder.h"
 #include "controller/state/zone_loader.h"
 
@@ -55,6 +56,7 @@ class LeaderTerm {
   std::optional<ConfigManager> configs_;
   std::optional<AdminService> admin_;
   std::optional<FeatureLevelRaiser> feature_level_raiser_;
+  std::optional<WitnessReleaser> witnesses_;
   Timer timer_;
 };
 

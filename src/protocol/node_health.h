@@ -17,7 +17,8 @@ enum class NodeHealth : std::uint8_t {
   kDown,
 };
 
-// Whether the node can store a write and keep it. Such a node is chosen if no healthier one is available.
+// Whether the node can store a write and keep it. Such a node is chosen if no healthier one is
+// available.
 constexpr bool is_operational(NodeHealth health) { return health < NodeHealth::kStopping; }
 
 // `message` is a pb::Heartbeat or a pb::NodeReport, and `health` is the sender's own.

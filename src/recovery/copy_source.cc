@@ -525,8 +525,8 @@ void CopySource::handle_message(const pb::PeerMessage& message, Buffer payload) 
   if (state_ == State::kIdle || is_obsolete()) return;
   if (message.has_copy_failure()) {
     failure_ = message.copy_failure();
-    context_.replicas.get_trust().require_sequence(*find_replica(),
-                                                   Sequence(message.required_sequence()));
+    context_.replicas.get_trust().weigh_evidence(
+        *find_replica(), {.required_sequence = Sequence(message.required_sequence())});
     return restart_copy(kRetryDelay);
   }
   if (message.has_chunk_list() && is_list_requested_)

@@ -246,20 +246,21 @@ void PairManager::handle_member_report(Replica& replica, NodeId sender,
 // The peer's state may be old, so it can prove only that this replica has lost writes, not itself.
 // It is no older than this process, and no write has been acknowledged since without this replica.
 void PairManager::weigh_evidence(Replica& replica, const pb::SyncState& peer) {
-  replicas_.get_trust().require_sequence(replica, Sequence(peer.required_sequence()));
+  TrustTracker& trust = replicas_.get_trust();
+  trust.weigh_evidence(replica, {.required_sequence = Sequence(peer.required_sequence())});
   const pb::SyncState local = describe_replica(replica);
   const bool is_dispute_open =
       find_disputed_sequence(local, peer) && (is_stale(local, peer) || !is_stale(peer, local));
   if (local.is_unchecked() || is_dispute_open) return;
   if (!replica.get_position().covers_peer(read_position(peer))) {
     // A stale peer has lost data itself, and its uncommitted writes never arrive.
-    if (peer.is_unusable() && !is_stale(local, peer)) replicas_.get_trust().waive_witness(replica);
-    return;
+    return trust.weigh_evidence(replica,
+                                {.is_peer_lost = peer.is_unusable() && !is_stale(local, peer)});
   }
   if (local.is_unverified() || !peer.is_unchecked()) {
     replicas_.raise_writer_number(replica, merge_writer_numbers(local, peer));
   }
-  replicas_.get_trust().verify_replica(replica);
+  trust.weigh_evidence(replica, {.is_peer_covered = true});
 }
 
 // Each channel keeps its requests in order. One that a channel has delayed past another channel's
@@ -310,7 +311,8 @@ void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& mes
     return;
   }
   // The peer has no replica, so it has acknowledged no write or has lost them all.
-  if (!message.sync_reply().has_config()) replicas_.get_trust().waive_witness(replica);
+  if (!message.sync_reply().has_config())
+    replicas_.get_trust().weigh_evidence(replica, {.is_peer_lost = true});
   if (reconcile_with_peer(replica, message.sync_reply()) && message.sync_reply().is_paired()) {
     replicas_.pair_replica(replica, /*are_writers_announced=*/true);
   } else {

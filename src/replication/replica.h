@@ -8,6 +8,7 @@
 #include "common/callback_scope.h"
 #include "protocol/node_state.pb.h"
 #include "replication/disposal.h"
+#include "replication/trust.h"
 #include "replication/watermarks.h"
 #include "replication/write_limit.h"
 #include "scheduling/io_scheduler.h"
@@ -19,15 +20,6 @@ namespace bulkhead {
 // kCandidate -> kPrimary <-> kMirror -> kFormerMember -> kCandidate. Only a promotion leads from a
 // former member straight back to a usable member.
 enum class ReplicaRole { kPrimary, kMirror, kCandidate, kFormerMember };
-// What is known of a replica's acknowledged writes ("Restarts and old disks" in
-// docs/replication.md). See TrustTracker::is_trusted() for those that may serve or be copied alone.
-enum class Integrity {
-  kProven,      // It has all of them.
-  kPresumed,    // It has restarted, and nothing says that its disk has lost any.
-  kUnverified,  // Its store has dropped a damaged log batch, which may have held some.
-  kSuspect,     // Its disk is known to have gone back in time.
-  kStale,       // It lacks some that no rejoin can bring back.
-};
 // kUnpaired -> kSyncing -> kPaired, and from each back to kUnpaired. Only a member leaves the
 // first.
 enum class PairState { kUnpaired, kSyncing, kPaired };

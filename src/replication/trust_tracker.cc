@@ -65,15 +65,35 @@ void TrustTracker::record_clean_stop(std::uint64_t incarnation) {
   }
 }
 
-void TrustTracker::require_sequence(Replica& replica, Sequence sequence) {
+void TrustTracker::weigh_evidence(Replica& replica, const TrustEvidence& evidence) {
   BULKHEAD_CHECK(replica.is_member(), "pair {:016x}", replica.get_id());
+  const Trust trust = decide_trust({.integrity = replica.get_integrity(),
+                                    .is_checked = is_disk_verified_ && replica.is_checked(),
+                                    .last_sequence = replica.get_stored().last_sequence,
+                                    .writer_number = replica.get_record().writer_number(),
+                                    .min_witness_number = replica.get_config().min_witness_number(),
+                                    .evidence = evidence});
+  switch (trust) {
+    case Trust::kUnchanged:
+      return;
+    case Trust::kSuspect:
+      return record_missing_write(replica, evidence.required_sequence);
+    case Trust::kWaived:
+      if (std::exchange(replica.is_witness_waived_, true)) return;
+      spdlog::warn("volume {}: server {} {}, so this replica serves without a witness",
+                   format_volume_id(replica.get_id()), replica.get_peer().server_name(),
+                   evidence.is_peer_lost ? "has lost its replica" : "stays down");
+      return replicas_.notify_change(replica.get_id());
+    case Trust::kVerified:
+      if (replica.verify()) replicas_.save_record(replica);
+      return replicas_.notify_change(replica.get_id());
+  }
+}
+
+void TrustTracker::record_missing_write(Replica& replica, Sequence sequence) {
   // An incomplete copy has no sequence number.
   if (replica.is_copy_target() && replica.get_record().completed_epoch() == 0) return;
-  if (sequence <= replica.get_stored().last_sequence ||
-      sequence <= replica.get_record().required_sequence() ||
-      is_bug_injected("ignore_client_evidence")) {
-    return;
-  }
+  if (sequence <= replica.get_record().required_sequence()) return;
   spdlog::error(
       "volume {}: write {} was acknowledged, but this replica ends at write {}; it is suspect",
       format_volume_id(replica.get_id()), sequence, replica.get_stored().last_sequence);
@@ -83,23 +103,48 @@ void TrustTracker::require_sequence(Replica& replica, Sequence sequence) {
   replicas_.unpair_replica(replica);
 }
 
-// Until the controller has answered, the witness and this replica may both have missed a cutover.
-void TrustTracker::verify_replica(Replica& replica) {
-  const Integrity integrity = replica.get_integrity();
-  if (!is_disk_verified_ || !replica.is_checked() || !replica.is_member() ||
-      (integrity != Integrity::kPresumed && integrity != Integrity::kUnverified)) {
-    return;
+pb::CopySurveyReply TrustTracker::answer_survey(const pb::CopySurvey& survey) const {
+  const absl::flat_hash_set<std::uint64_t> member_ids(survey.member_node_ids().begin(),
+                                                      survey.member_node_ids().end());
+  pb::CopySurveyReply reply;
+  reply.set_number(survey.number());
+  for (const auto& [id, replica] : replicas_.get_replicas()) {
+    const pb::VolumeConfig& config = replica.get_config();
+    if (replica.get_role() != ReplicaRole::kCandidate ||
+        (!member_ids.contains(config.primary().node_id()) &&
+         !member_ids.contains(config.mirror().node_id()))) {
+      continue;
+    }
+    const PairHistory history = replica.get_history();
+    pb::CopyPosition& copy = *reply.add_copies();
+    copy.set_volume_id(id);
+    copy.set_history_id(history.get_id());
+    copy.set_cutover_epoch(history.get_cutover_epoch());
+    copy.set_watermark(replica.get_watermarks().get_highest());
   }
-  if (replica.verify()) replicas_.save_record(replica);
-  replicas_.notify_change(replica.get_id());
+  return reply;
 }
 
-void TrustTracker::waive_witness(Replica& replica) {
-  if (!is_disk_verified_ || !replica.is_checked() || !replica.needs_witness()) return;
-  spdlog::warn("volume {}: server {} has lost its replica, so this one serves without a witness",
-               format_volume_id(replica.get_id()), replica.get_peer().server_name());
-  replica.is_witness_waived_ = true;
-  replicas_.notify_change(replica.get_id());
+void TrustTracker::apply_waiver(const pb::WitnessWaiver& waiver) {
+  absl::flat_hash_map<PairId, Sequence> watermarks;
+  for (const pb::CopyPosition& copy : waiver.copies()) {
+    const Replica* replica = replicas_.find_replica(PairId(copy.volume_id()));
+    if (replica == nullptr) continue;
+    // A cutover or a promotion may have used the sequence numbers of another pair's copy again.
+    const PairHistory history = replica->get_history();
+    if (copy.history_id() != history.get_id() ||
+        copy.cutover_epoch() != history.get_cutover_epoch())
+      continue;
+    Sequence& watermark = watermarks[replica->get_id()];
+    watermark = std::max(watermark, Sequence(copy.watermark()));
+  }
+  for (const PairId id : convert_integers<PairId>(waiver.volume_ids())) {
+    Replica* replica = replicas_.find_replica(id);
+    if (replica != nullptr && replica->has_peer(NodeId(waiver.peer_node_id())) &&
+        replica->needs_witness()) {
+      weigh_evidence(*replica, {.required_sequence = watermarks[id], .is_peer_overdue = true});
+    }
+  }
 }
 
 void TrustTracker::record_absent_peers(
@@ -127,7 +172,8 @@ void TrustTracker::update_stored_witnesses(PairId id) {
       record.detached_attachment_number() == replica->get_config().attachment_number();
   const bool was_stopped_cleanly =
       previous_incarnation_ != 0 && record.stopped_incarnation() == previous_incarnation_;
-  if (is_still_detached || was_stopped_cleanly) verify_replica(*replica);
+  if (is_still_detached || was_stopped_cleanly)
+    weigh_evidence(*replica, {.has_stored_witness = true});
 
   const auto found = absent_peers_.find(NodeId(replica->get_peer().node_id()));
   if (found == absent_peers_.end()) return;
@@ -137,10 +183,10 @@ void TrustTracker::update_stored_witnesses(PairId id) {
     record.clear_may_hold_missing_blocks();
     replicas_.save_record(*replica);
   }
-  if (peer.is_lost()) return waive_witness(*replica);
+  if (peer.is_lost()) return weigh_evidence(*replica, {.is_peer_lost = true});
   if (record.stopped_peer_id() == peer.node_id() &&
       record.stopped_peer_incarnation() == peer.stopped_incarnation()) {
-    verify_replica(*replica);
+    weigh_evidence(*replica, {.has_stored_witness = true});
   } else if (replica->get_integrity() == Integrity::kProven) {
     record.set_stopped_peer_id(peer.node_id());
     record.set_stopped_peer_incarnation(peer.stopped_incarnation());

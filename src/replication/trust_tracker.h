@@ -39,13 +39,10 @@ class TrustTracker {
   // Call after leave_pairs(). See ReplicaRecord.stopped_incarnation.
   void record_clean_stop(std::uint64_t incarnation);
 
-  // Evidence about a member, from its client or its peer.
-  // The write `sequence` has been acknowledged. A member that lacks it becomes suspect.
-  void require_sequence(Replica& replica, Sequence sequence);
-  // No acknowledged write follows its last one. Does not clear a suspicion.
-  void verify_replica(Replica& replica);
-  // Its peer has lost its data, so no better replica can return. It serves without proof.
-  void waive_witness(Replica& replica);
+  // Applies decide_trust() to a member.
+  void weigh_evidence(Replica& replica, const TrustEvidence& evidence);
+  [[nodiscard]] pb::CopySurveyReply answer_survey(const pb::CopySurvey& survey) const;
+  void apply_waiver(const pb::WitnessWaiver& waiver);
   // Both take the controller's word; see Registered.
   void set_previous_incarnation(std::uint64_t incarnation) { previous_incarnation_ = incarnation; }
   void record_absent_peers(const google::protobuf::RepeatedPtrField<pb::AbsentNode>& peers);
@@ -55,6 +52,7 @@ class TrustTracker {
 
  private:
   void set_checked(Replica& replica, bool is_checked);
+  void record_missing_write(Replica& replica, Sequence sequence);
 
   ReplicaTable& replicas_;
   bool is_disk_verified_ = false;

@@ -140,22 +140,14 @@ void ClientService::weigh_evidence(Replica& replica, const pb::Open& open) {
   // The client of a later epoch may count the writes of a pair that this node has left.
   if (open.epoch() > replica.get_epoch()) return;
   if (open.acknowledged_sequence() == 0 && !open.has_offered_sequence()) return;
-  context_.replicas.get_trust().require_sequence(replica, Sequence(open.acknowledged_sequence()));
-  // A damaged batch may have held a write that another client has read, or that client's number.
-  if (replica.get_record().is_unverified() || may_have_other_writer(replica, open)) return;
-  // The client is the only writer. While it takes another node for the primary, it may yet receive
-  // an acknowledgement from that node.
-  if (!replica.is_primary() || open.epoch() != replica.get_epoch()) return;
-  record_last_writer(replica, open);
-  // An old disk may have forgotten another client's writes together with that client's id and
-  // number. So neither a client that has only read nor a superseded one is a witness. Without a
-  // min_witness_number, any client that has a number may have been superseded.
-  // A replica that lacks the client's number is older than its offer, which a client of 0.4.0 may
-  // have received without a sequence number.
-  if (open.writer_number() > replica.get_record().writer_number()) return;
-  const std::uint64_t min_number = replica.get_config().min_witness_number();
-  if (!open.has_writer_number() || (min_number != 0 && open.writer_number() >= min_number))
-    context_.replicas.get_trust().verify_replica(replica);
+  TrustEvidence evidence{.required_sequence = Sequence(open.acknowledged_sequence())};
+  // While the client takes another node for the primary, it may yet get an acknowledgement there.
+  const bool is_current = replica.is_primary() && open.epoch() == replica.get_epoch();
+  if (is_current) evidence.writer_number = open.writer_number();
+  context_.replicas.get_trust().weigh_evidence(replica, evidence);
+  // A damaged batch may have held another client's id.
+  if (is_current && !replica.get_record().is_unverified() && !may_have_other_writer(replica, open))
+    record_last_writer(replica, open);
 }
 
 // Any write after the client's acknowledged_sequence is its own. None can follow `open` before this

@@ -113,6 +113,12 @@ void ControllerSession::handle_frame(const Frame& frame) {
   if (message.has_lease()) handle_lease(message.lease());
   if (message.has_holder_survey() || message.has_holder_list())
     handlers_.on_holder_message(message);
+  if (message.has_copy_survey()) {
+    pb::NodeToController reply;
+    *reply.mutable_copy_survey_reply() = replicas_.get_trust().answer_survey(message.copy_survey());
+    link_.send(reply);
+  }
+  if (message.has_witness_waiver()) replicas_.get_trust().apply_waiver(message.witness_waiver());
   if (message.has_placement_message() && is_registered_) {
     handlers_.on_placement_message(message.placement_message());
   }

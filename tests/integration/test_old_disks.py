@@ -163,6 +163,68 @@ def test_forced_removal_releases_the_peer(volume):
     cluster.wait_for_health("db", excluded_server=volume.mirror)
 
 
+@pytest.mark.parametrize("statement", [
+    ["configure", "--witness-timeout", "2s"], ["release-awaited", "--force"]])
+def test_operators_statement_releases_the_volume(volume, statement):
+    cluster = volume.cluster
+    cluster.kill_processes(*volume.controllers)
+    cluster.kill_processes(volume.primary, volume.mirror, volume.agent)
+    cluster.start_processes(volume.mirror, volume.agent, *volume.controllers)
+    volume.wait_for_remedy(volume.primary)
+    assert "restored from an image" in cluster.cli.try_run(
+        "recovery", "release-awaited", "--zone", "a").stderr
+    assert cluster.get_volume("db")["health"] == "unavailable"
+    result = cluster.cli.run("recovery", *statement, "--zone", "a")
+    if statement[0] == "release-awaited":
+        assert result == {
+            "awaited_servers": [volume.primary], "released_count": 1, "refused_count": 0}
+    assert volume.start_read()(60) == OLD_BLOCK
+    cluster.wait_for_health("db", excluded_server=volume.primary)
+
+
+def test_witness_timeout_is_off_until_it_is_set(volume):
+    def configure(*options):
+        result = volume.cluster.cli.run("recovery", "configure", "--zone", "a", *options)
+        return result["settings"]["witness_timeout_seconds"]
+
+    assert configure() == 0
+    assert configure("--witness-timeout", "90s") == configure() == 90
+    for value in ("0s", "10ms", "48h", "soon"):
+        assert volume.cluster.cli.try_run(
+            "recovery", "configure", "--zone", "a", "--witness-timeout", value).returncode != 0
+    assert configure() == 90
+    assert configure("--witness-timeout", "Off") == 0
+
+
+def test_release_refuses_an_image_from_before_the_standbys_watermark(volume, tmp_path):
+    cluster = volume.cluster
+    cluster.cli.run("recovery", "configure", "--zone", "a", "--standby-threshold", "1B")
+    standby = next(server for server in cluster.list_processes("server")
+                   if server.name not in (volume.primary, volume.mirror))
+
+    def wait_until_standby_has(block):
+        def has_block():
+            write_range(volume.handle, block)
+            return block in volume.get_disk_path(standby.name).read_bytes()
+
+        wait_until(has_block, "the standby has the block")
+
+    wait_until_standby_has(OLD_BLOCK)
+    cluster.kill_processes(*volume.controllers)
+    volume.save_disk(volume.primary, tmp_path / "image")
+    # The second one shows that the pass which sent the first has ended.
+    wait_until_standby_has(generate_data(BLOCK_SIZE, seed=3))
+    wait_until_standby_has(NEW_BLOCK)
+    cluster.kill_processes(volume.primary, volume.mirror, volume.agent)
+    shutil.move(tmp_path / "image", volume.get_disk_path(volume.primary))
+    cluster.start_processes(volume.primary, volume.agent, *volume.controllers)
+    volume.wait_for_remedy(volume.mirror)
+    result = cluster.cli.run("recovery", "release-awaited", "--force", "--zone", "a")
+    assert (result["released_count"], result["refused_count"]) == (0, 1)
+    cluster.start_processes(volume.mirror)
+    assert volume.start_read()(60) == NEW_BLOCK
+
+
 @pytest.mark.parametrize("witness", ["clean_stop", "exit_of_peer", "exit_of_paused_peer"])
 def test_stored_witness_needs_no_operator(volume, witness):
     def wait_for_failover():

@@ -64,6 +64,9 @@ add_model_controls(history MACROS HAS_OLD_DISK=1 HAS_STOPS=1 BUGS
 add_model_controls(history MACROS HAS_OLD_DISK=1 BUGS
                    IGNORE_CLIENT_EVIDENCE DELETE_ON_REMOVAL ASSUME_PROOF)
 
+add_model_test(witness_timeout old_disk holds)
+add_model_controls(witness_timeout BUGS IGNORE_MARK SKIP_SURVEY REUSE_SURVEY RELEASE_UNVERIFIED)
+
 add_model_test(copy interruptions holds)
 add_model_test(copy lost_write holds HAS_LOST_WRITE=1 MAX_CUTOVER_COUNT=2)
 add_model_controls(copy BUGS IGNORE_DIRTY_CHUNKS FORMER_WATERMARK_IS_LAST WATERMARK_AT_PASS_END

@@ -12,6 +12,7 @@
 #include "security/crypto.h"
 #include "tools/load/libnbd_volume.h"
 #include "tools/load/report.h"
+#include "tools/load/restartable_volume.h"
 #include "tools/load/vhost_user_volume.h"
 #include "tools/load/volume_list.h"
 
@@ -31,6 +32,7 @@ struct Worker {
   std::unique_ptr<Network> network;
   std::optional<BlockClient> client;
   std::optional<LoadDriver> driver;
+  std::vector<RestartableVolume*> restartable_volumes;  // The driver owns them.
   std::thread thread;
 };
 
@@ -49,6 +51,10 @@ Result<TenantVolume> open_tenant_volume(Worker& worker, const VolumeSpec& spec,
                                   ? connect_vhost_user_volume(*worker.loop, spec.vhost_user_socket)
                                   : connect_libnbd_volume(*worker.loop, spec.nbd_uri));
     device = std::move(connected);
+  } else if (worker.client && options.restarts_at_mark) {
+    auto volume = std::make_unique<RestartableVolume>(*worker.client, *spec.attachment);
+    worker.restartable_volumes.push_back(volume.get());
+    device = std::move(volume);
   } else if (worker.client) {
     device = worker.client->open_volume(*spec.attachment);
   } else {
@@ -149,7 +155,12 @@ void apply_load(std::list<Worker>& workers, const RunOptions& options, const sig
     if (signal_number == SIGTERM || signal_number == SIGINT) break;
     if (signal_number != SIGUSR1) continue;
     run.marks.push_back(clock.get_time());
-    for (Worker& worker : workers) worker.loop->post([&worker] { worker.driver->add_mark(); });
+    for (Worker& worker : workers) {
+      worker.loop->post([&worker] {
+        for (RestartableVolume* volume : worker.restartable_volumes) volume->restart();
+        worker.driver->add_mark();
+      });
+    }
     print_event("marked");
   }
   run.stop = clock.get_time();

@@ -20,6 +20,7 @@ struct RunOptions {
   double volume_skew = 0.9;
   std::uint64_t prefill_size = 0;
   bool is_prefilled = false;           // By an earlier run.
+  bool restarts_at_mark = false;       // See RestartableVolume.
   std::uint64_t working_set_size = 0;  // 0 means the prefilled part, or else the whole volume.
   DriverOptions driver;
 };

@@ -47,6 +47,8 @@ void add_options(CLI::App& app, RunOptions& options) {
       ->transform(CLI::AsSizeValue(false))
       ->check(CLI::Range(kBlockSize, kMaxIoSize));
   app.add_flag("--prefilled", options.is_prefilled, "An earlier run wrote the --prefill part");
+  app.add_flag("--restart-at-mark", options.restarts_at_mark,
+               "At each mark, open the volumes as a new writer, as after a power loss");
   add_parsed_option(app, "--working-set", options.working_set_size, parse_size,
                     "The loaded part of each volume (default: --prefill, or else all)");
   add_parsed_option(app, "--duration", options.duration, parse_duration,

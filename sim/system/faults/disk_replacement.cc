@@ -16,6 +16,8 @@ void install_old_disk(FaultContext& context, Host& /*target*/) {
 
 // Only a peer or a client may know that the disk went back, and both may be away.
 void install_unwitnessed_disk(FaultContext& context, Host& /*target*/) {
+  if (context.zone_operator.has_denied_old_disks()) return;
+  context.zone_operator.expect_unmarked_old_disk();
   context.damager.take_image();
   if (context.random.draw_chance(0.5)) {
     for (const auto& host : context.zone.get_control_hosts()) {

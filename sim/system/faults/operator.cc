@@ -36,6 +36,24 @@ void promote_survivors(FaultContext& context, Host& /*target*/) {
   });
 }
 
+// Servers and compute hosts lose power, and the operator does not wait for the target. A witness
+// timeout stays on for the rest of the run.
+void release_awaited_volumes(FaultContext& context, Host& target) {
+  using namespace std::chrono_literals;
+  if (context.random.draw_chance(0.6)) {
+    context.zone_operator.set_witness_timeout(context.random.draw_duration(1s, 3s));
+  } else {
+    context.undo_after(context.random.draw_duration(3s, 6s),
+                       [&context] { context.zone_operator.release_awaited(); });
+  }
+  for (const auto& server : context.zone.get_servers()) {
+    server->power_off();
+    if (server.get() != &target) server->start();
+  }
+  for (const auto& restart_agent : context.workload.agent_restarters) restart_agent();
+  context.undo_after(context.random.draw_duration(3s, 20s), [&target] { target.start(); });
+}
+
 void add_server(FaultContext& context, Host& /*target*/) {
   const ZoneOptions& options = context.zone.get_options();
   if (context.zone.get_servers().size() < options.server_count + 2) {
@@ -56,6 +74,7 @@ std::vector<FaultKind> list_operator_faults() {
            .inject = promote_survivors,
            .frequency = 0.4,
            .data_loss = DataLoss::kOnVictim},
+          {"witness_release", release_awaited_volumes, /*needs_server=*/true, /*frequency=*/0.4},
           {"added_server", add_server, /*needs_server=*/false, /*frequency=*/0.4}};
 }
 

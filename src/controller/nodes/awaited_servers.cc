@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/units.h"
+
 namespace bulkhead {
 
 // It reads no record, like count_volumes_by_health().
@@ -33,11 +35,20 @@ std::string describe_awaited_servers(const ZoneState& zone) {
   std::vector<std::string> names;
   for (const auto& [name, count] : count_awaiting_pairs(zone)) names.push_back(name);
   if (names.empty()) return "";
+  std::string release = fmt::format(
+      "if no disk was restored from an image, `bulkhead recovery release-awaited --force --zone "
+      "{}` "
+      "releases all their volumes",
+      zone.name);
+  if (zone.witness_timeout != Duration::zero()) {
+    release += fmt::format(", as the witness timeout will {} after most servers have returned",
+                           format_duration(zone.witness_timeout));
+  }
   return fmt::format(
       "restarted servers cannot show that they have every acknowledged write without {}: start "
       "these first, and run `bulkhead server remove NAME --force --zone {}` only for one that is "
-      "lost for good",
-      fmt::join(names, ", "), zone.name);
+      "lost for good; {}",
+      fmt::join(names, ", "), zone.name, release);
 }
 
 }  // namespace bulkhead

@@ -239,6 +239,8 @@ void NodeService::handle_message(NodeId id, const pb::NodeToController& message)
     return holder_surveyor_.handle_request(id, message.holder_request());
   if (message.has_holder_survey())
     return holder_surveyor_.handle_answer(id, message.holder_survey());
+  if (message.has_copy_survey_reply())
+    return handlers_.on_survey_reply(id, message.copy_survey_reply());
   for (const VolumeId volume_id : convert_integers<VolumeId>(message.query().volume_ids())) {
     session.channel.push_config(volume_id);
   }

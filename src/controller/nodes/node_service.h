@@ -22,6 +22,7 @@ class NodeService {
     absl::AnyInvocable<void(NodeId, const pb::Proposal&)> on_proposal;
     // Calls back when no proposal of the node's earlier processes can still change a membership.
     absl::AnyInvocable<void(NodeId, Callback)> settle_proposals;
+    absl::AnyInvocable<void(NodeId, const pb::CopySurveyReply&)> on_survey_reply;
     // A node has proved that etcd lost committed changes.
     Callback on_lost_records;
     // A node that the last rebuild lacked is ready to report, or was taken out of service.

@@ -1,8 +1,11 @@
 #include "controller/state/zone_loader.h"
 
+#include <absl/strings/numbers.h>
+
 #include "controller/state/completion_counter.h"
 #include "controller/state/etcd_keys.h"
 #include "coordination/feature_level_monitor.h"
+#include "protocol/timing.h"
 
 namespace bulkhead {
 
@@ -60,6 +63,11 @@ Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
   if (entry.key == kZoneIdentityKey) return check_identity(entry);
   if (entry.key == kDefaultLayoutKey && !zone_.default_layout.ParseFromString(entry.value)) {
     return make_malformed_key_error(entry.key);
+  }
+  if (entry.key == kWitnessTimeoutKey) {
+    std::uint64_t timeout_ms = 0;
+    if (!absl::SimpleAtoi(entry.value, &timeout_ms)) return make_malformed_key_error(entry.key);
+    zone_.witness_timeout = to_duration(timeout_ms);
   }
   if (entry.key.starts_with(kWriteSlotPrefix)) zone_.writer.load_slot(entry);
   return {};

@@ -43,7 +43,8 @@ std::string suggest_witness(VolumeId id, const NodeState& member, const NodeStat
   if (peer.liveness != Liveness::kDown) return "";
   return fmt::format(
       ": start {0}, or run `bulkhead server remove {0} --force --zone {1}` if that server is lost "
-      "for good",
+      "for good, or `bulkhead recovery release-awaited --force --zone {1}` if no disk was restored "
+      "from an image",
       name, zone_name);
 }
 

@@ -115,6 +115,19 @@ void FakeNode::handle_frame(const Frame& frame) {
     lease_expires_at_ = heartbeat_times_.at(message.lease().heartbeat_number()) + kLeaseTerm;
     return;
   }
+  if (message.has_copy_survey()) {
+    pb::NodeToController reply;
+    reply.mutable_copy_survey_reply()->set_number(message.copy_survey().number());
+    reply.mutable_copy_survey_reply()->mutable_copies()->Add(copy_positions.begin(),
+                                                             copy_positions.end());
+    if (answers_surveys) send(reply);
+    return;
+  }
+  if (message.has_witness_waiver()) {
+    for (const std::uint64_t id : waivers.emplace_back(message.witness_waiver()).volume_ids())
+      set_condition(VolumeId(id), pb::ReplicaCondition::LONE);
+    return;
+  }
   if (message.registered().needs_configs()) return send_registration(true);
   if (message.registered().counter_floor() != 0) {
     counter_floor = message.registered().counter_floor();

@@ -49,6 +49,9 @@ class FakeNode {
   bool is_restart = false;
   NodeHealth health = NodeHealth::kHealthy;
   Duration flush_time{};  // Delays the first heartbeat, and each acknowledgement.
+  std::vector<pb::CopyPosition> copy_positions;  // The answer to a survey.
+  bool answers_surveys = true;
+  std::vector<pb::WitnessWaiver> waivers;  // Each makes its replicas LONE.
   bool is_stopped = false;
   bool keeps_set_aside_copy = false;  // After a promotion.
   bool is_behind_proxy = false;

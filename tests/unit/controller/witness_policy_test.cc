@@ -118,5 +118,95 @@ TEST_F(WitnessPolicyTest, RemovedPeerIsLost) {
   wait_until([&] { return mirror_.absent_peers[NodeId(1)].is_lost(); });
 }
 
+// Node 2 has restarted, and waits for node 1.
+class WitnessTimeoutTest : public WitnessPolicyTest {
+ protected:
+  static constexpr char kRelease[] = "is_operator: true witness { release_awaited: true }";
+
+  void set_timeout(Duration timeout) {
+    ASSERT_EQ(get_code(fmt::format("is_operator: true witness {{ timeout_ms: {} }}",
+                                   to_milliseconds(timeout))),
+              StatusCode::kOk);
+  }
+  void lose_power() {
+    primary_.process.pause();
+    report_unproven(mirror_, id_);
+  }
+  bool is_released_within(Duration duration) {
+    return world_.run_until([&] { return !mirror_.waivers.empty(); }, duration);
+  }
+};
+
+TEST_F(WitnessTimeoutTest, IsOffByDefaultAndAnOperatorReleasesTheVolume) {
+  lose_power();
+  EXPECT_FALSE(is_released_within(10min));
+  EXPECT_EQ(get_code("witness { release_awaited: true }"), StatusCode::kPermissionDenied);
+  const pb::WitnessReply outcome = call(kRelease).value().witness();
+  EXPECT_THAT(outcome.awaited_server_names(), testing::ElementsAre("server-1"));
+  EXPECT_EQ(outcome.released_count(), 1);
+  EXPECT_EQ(get_volume("v").health(), pb::Volume::DEGRADED);
+}
+
+TEST_F(WitnessTimeoutTest, OutlastsTheLeaderAndPassesOnTheWatermarks) {
+  set_timeout(10s);
+  replace_leader();
+  pb::CopyPosition& copy = get_node(NodeId(3)).copy_positions.emplace_back();
+  copy.set_volume_id(id_);
+  copy.set_watermark(7);
+  lose_power();
+  EXPECT_FALSE(is_released_within(10s));
+  ASSERT_TRUE(is_released_within(4s));
+  EXPECT_EQ(mirror_.waivers[0].peer_node_id(), 1);
+  ASSERT_EQ(mirror_.waivers[0].copies_size(), 1);
+  EXPECT_EQ(mirror_.waivers[0].copies(0).watermark(), 7);
+}
+
+TEST_F(WitnessTimeoutTest, WaitsForTheAnswerOfEveryNodeThatIsNotDown) {
+  set_timeout(1s);
+  get_node(NodeId(3)).answers_surveys = false;
+  lose_power();
+  EXPECT_FALSE(is_released_within(30s));
+  get_node(NodeId(3)).process.pause();
+  EXPECT_TRUE(is_released_within(3s));
+}
+
+TEST_F(WitnessTimeoutTest, EndsWhenItIsTurnedOffDuringTheSurvey) {
+  set_timeout(1s);
+  get_node(NodeId(3)).answers_surveys = false;
+  lose_power();
+  world_.run_for(5s);
+  set_timeout(0s);
+  get_node(NodeId(3)).process.pause();
+  EXPECT_FALSE(is_released_within(30s));
+}
+
+TEST_F(WitnessTimeoutTest, DoesNotApplyWhileThePeerIsUp) {
+  set_timeout(1s);
+  report_unproven(primary_, id_);
+  report_unproven(mirror_, id_);
+  EXPECT_FALSE(is_released_within(30s));
+}
+
+TEST_F(WitnessTimeoutTest, StartsOnceMostOtherPeersHaveReturned) {
+  FakeNode& other_peer = get_node(NodeId(3));
+  mirror_.propose(pb::Proposal::CUTOVER, create_volume("other"), Epoch(1), NodeId(3));
+  world_.run_for(2s);
+  set_timeout(5s);
+  other_peer.process.pause();
+  lose_power();
+  EXPECT_FALSE(is_released_within(30s));
+  other_peer.process.resume();
+  EXPECT_FALSE(is_released_within(5s));
+  EXPECT_TRUE(is_released_within(5s));
+}
+
+TEST_F(WitnessTimeoutTest, NeverAppliesDuringAnUnacceptedRebuild) {
+  set_timeout(1s);
+  lose_etcd(read_all_keys());
+  lose_power();
+  EXPECT_FALSE(is_released_within(30s));
+  EXPECT_EQ(get_code(kRelease), StatusCode::kFailedPrecondition);
+}
+
 }  // namespace
 }  // namespace bulkhead

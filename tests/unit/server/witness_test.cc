@@ -331,6 +331,84 @@ TEST_F(WitnessTest, LossOfThePeerReleasesItWithoutProof) {
   EXPECT_EQ(find_replica(1)->decide_release(), Disposal::kKeepLaterWrites);
 }
 
+// Node 2 has a standby.
+class WitnessWaiverTest : public WitnessTest {
+ protected:
+  void update_standby() {
+    grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+    world.run_for(3s);
+    servers[0].grants.clear_copies();
+    world.run_for(1s);
+  }
+  // As the controller does it.
+  void release_primary() {
+    start_server(0);
+    world.run_for(2s);
+    pb::CopySurvey survey;
+    survey.add_member_node_ids(servers[1].member.node_id());
+    pb::ControllerToNode message;
+    pb::WitnessWaiver& waiver = *message.mutable_witness_waiver();
+    waiver.set_peer_node_id(servers[1].member.node_id());
+    waiver.add_volume_ids(kVolumeId);
+    *waiver.mutable_copies() =
+        servers[2].shard->get_node()->get_replicas().get_trust().answer_survey(survey).copies();
+    servers[0].controller_connection->send(message);
+    world.run_for(1s);
+  }
+};
+
+TEST_F(WitnessWaiverTest, PresumedReplicaIsCopiedWithoutProofSoThatLaterWritesAreKept) {
+  update_standby();
+  lose_last_write();
+  release_primary();
+  EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::LONE);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  commit_epoch(0, 2, {0, 2});
+  start_server(1);
+  world.run_for(20s);
+  ASSERT_FALSE(is_released(1));
+  EXPECT_EQ(find_replica(1)->decide_release(), Disposal::kKeepLaterWrites);
+}
+
+TEST_F(WitnessWaiverTest, ImageFromBeforeTheStandbysWatermarkIsRefused) {
+  const sim::Medium::Image image = servers[0].medium->get_image();
+  ASSERT_TRUE(write_value(writer_, kWitnessedBlock, 'b'));
+  update_standby();
+  crash_members_and_writer();
+  servers[0].medium->restore(image);
+  release_primary();
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kSuspect);
+}
+
+TEST_F(WitnessWaiverTest, ImageFromBeforeTheControllersMarkIsRefused) {
+  lose_last_write();
+  servers[0].is_rolled_back = true;
+  release_primary();
+  EXPECT_EQ(servers[0].condition, pb::ReplicaCondition::UNUSABLE);
+}
+
+TEST(DecideTrustTest, TimeoutReleasesOnlyACheckedPresumedReplica) {
+  TrustFacts facts{.is_checked = true, .evidence = {.is_peer_overdue = true}};
+  EXPECT_EQ(decide_trust(facts), Trust::kWaived);
+  for (const Integrity integrity :
+       {Integrity::kUnverified, Integrity::kSuspect, Integrity::kStale}) {
+    facts.integrity = integrity;
+    EXPECT_EQ(decide_trust(facts), Trust::kUnchanged);
+  }
+  EXPECT_EQ(decide_trust({.evidence = facts.evidence}), Trust::kUnchanged);
+}
+
+TEST(DecideTrustTest, WriterIsNoWitnessForADiskThatLacksItsNumber) {
+  TrustFacts facts{.is_checked = true,
+                   .writer_number = 2,
+                   .min_witness_number = 1,
+                   .evidence = {.writer_number = 2}};
+  EXPECT_EQ(decide_trust(facts), Trust::kVerified);
+  facts.writer_number = 1;
+  EXPECT_EQ(decide_trust(facts), Trust::kUnchanged);
+}
+
 TEST_F(WitnessTest, StalePeerWithALongerHistoryReleasesIt) {
   strand_write(writer_, kWitnessedBlock, 'b');
   world.run_for(100ms);

@@ -1,0 +1,38 @@
+# The witness timeout
+
+## The problem
+
+After a power loss of servers and compute hosts, a restarted replica whose peer stays dead has no witness. With nine servers and one left dead, all 14 of its volumes were
+unavailable until an operator forced its removal. With 1% of a zone dead, that is 2% of all volumes, and one command for each server.
+
+No evidence off the write path can prove that a disk is not an old image, so the default stays. The timeout is an operator's standing statement, and `release-awaited` is the same statement once.
+
+## Who decides
+
+| Option | Why not |
+|---|---|
+| Each server times out by itself | It cannot tell a dead peer from a cut link, and knows nothing of a rebuild |
+| Treat the peer as removed (`AbsentNode.is_lost`) | That also gives up the peer's copies of bad blocks, and a server would apply it to replicas that the controller has not examined |
+| The controller sends a waiver for named replicas | Chosen. It is not stored, so a restart before the cutover waits again |
+
+## How the standby is heard
+
+A copy already refuses a source that is behind its watermark. That was not enough, and the simulator's `skip_copy_survey` shows why: a released primary answers reads before any copy begins.
+
+| Option | Why not |
+|---|---|
+| Serve nothing until the cutover | Placement may choose another target than the standby, and an idle volume waits a minute for its copy |
+| Standbys tell the members when they start | Silence proves nothing, and a standby that did not restart has no reason to speak |
+| Ask placement | It is not trusted with safety, and knows no histories |
+| Send every node the waiting pairs' ids | 60 dead servers of 6,000 have 28,000 pairs, which is 1.3 GB in all (calculated) |
+| Send every node the dead nodes' ids, and wait for all that are not down | Chosen. Each answers with a few entries |
+
+A standby whose server is down too cannot be heard, and does not hold the release up. `witness_timeout.pml` shows that a survey must not outlive a registration of the member (`REUSE_SURVEY`).
+
+## Backups
+
+A backup of etcd omits the setting. A restore could otherwise renew a statement that the operator has withdrawn, at the moment when the controller's marks are old too.
+
+## One decision
+
+Three callers each had their own conditions for verifying a replica. They now only collect evidence, and `decide_trust()` weighs it.
