@@ -32,7 +32,11 @@ was rejected, because every attempt to return would interrupt the grants. It nee
 servers keep trying placement during an outage.
 
 The stand-in first had the standby's rule. With 2,200 synthetic servers on starved threads, it then deposed a reachable leader five times in 90 s, because sessions with the controller
-outlasted those with placement. Creates wait while the stand-in leads, so a leader that a few servers reach now stays (the expected failure `PlacementLeaderThatFewNodesReachIsExpectedToStay`).
+outlasted those with placement. Creates wait while the stand-in leads, so a leader that a few servers reached then stayed, and the other servers got no grants.
+
+The counts alone cannot tell a partition from an overload, but two other facts can. A leader that lags publishes an extension of its takeover delay, and a burst of reconnections ends by itself. The stand-in
+therefore replaces a leader that fewer than half of the servers reach after 15 s without such an extension. Placement returns once half of them reach it; with the earlier rule, the few would have brought it back at once.
+The run with 2,200 starved servers was not repeated. Servers that starve for over 15 s beside a leader that does not lag would still depose it, and creates then wait until they recover.
 
 **Tests.** `FallbackIssuerTest.ReplacesAPlacementLeaderUntilTheNodesReachItAgain`, `LeavesAPlacementLeaderWhileTheNodesFailAndReturn`,
 `LeadershipTest.StandbyReplacesALeaderThatNoServerReaches`, `StandbyReplacesALeaderThatFewServersReach`, and

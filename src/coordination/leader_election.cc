@@ -28,6 +28,8 @@ constexpr Duration kStandInDelay =
 
 // A node that finds the leader at its next attempt asks a standby only once.
 constexpr Duration kMinSearchDuration = std::chrono::seconds(2);
+// How long a stand-in leaves a leader that some nodes reach. A burst of reconnections is shorter.
+constexpr Duration kMinorityLeaderTimeout = std::chrono::seconds(15);
 
 // A leader's lag is how late its timers fire, or how long its nodes' messages wait. One that lags
 // now may lag several times as much next, and a takeover would add every node's registration.
@@ -152,6 +154,8 @@ void LeaderElection::handle_poll(const Etcd::RangeReply& reply) {
                     find_published_number(reply, extension_key_, leader).value_or(0)),
                 kMaxTakeoverExtension);
   const auto leader_count = find_published_number(reply, contact_count_key_, leader);
+  // A leader that lags loses its contacts to the load, and a stand-in would do less than it does.
+  if (extension > Duration::zero() && leader_count > 0U) unreachable_since_.reset();
   has_replaced_unreachable_ = is_leader_unreachable(leader, leader_count);
   if (has_replaced_unreachable_ || should_campaign(leader, extension, leader_count.value_or(0)))
     return campaign(leader);
@@ -172,7 +176,7 @@ bool LeaderElection::should_campaign(const Etcd::Entry& leader, Duration extensi
   const bool is_vacant =
       leader.mod_revision == 0 || leader.value == ended_term_id_ ||
       (is_stand_in_leading &&
-       (leader_count == 0 || contacts_.count_nodes(polled_at_, kMinSearchDuration) > 0)) ||
+       2 * contacts_.count_nodes(polled_at_, kMinSearchDuration) >= leader_count) ||
       unchanged_duration_ >= kTakeoverDelay + extension ||
       get_supported_level(leader.value) < feature_level_;
   return is_vacant && supports_zone_level();
@@ -183,18 +187,17 @@ bool LeaderElection::should_campaign(const Etcd::Entry& leader, Duration extensi
 bool LeaderElection::is_leader_unreachable(const Etcd::Entry& leader,
                                            std::optional<std::uint32_t> leader_count) {
   const std::size_t searching_count = contacts_.count_nodes(polled_at_, kMinSearchDuration);
-  // A stand-in does less than the leader, and keeps its contacts under a load that costs the leader
-  // most of them.
   if (!leader_count || searching_count <= std::size_t{2} * *leader_count ||
-      (handlers_.may_stand_in && *leader_count > 0) || !supports_zone_level()) {
+      !supports_zone_level()) {
     unreachable_since_.reset();
     return false;
   }
   if (!unreachable_since_) unreachable_since_ = polled_at_;
   // The nodes always reach a stand-in, so its count and the leader's differ for a moment whenever
   // many nodes start or fail.
+  const Duration delay = *leader_count == 0 ? kMinSearchDuration : kMinorityLeaderTimeout;
   if (handlers_.may_stand_in &&
-      (polled_at_ - *unreachable_since_ < kMinSearchDuration || !handlers_.may_stand_in())) {
+      (polled_at_ - *unreachable_since_ < delay || !handlers_.may_stand_in())) {
     return false;
   }
   spdlog::warn("replacing the leader {}: {} nodes reach it, and {} keep asking {}", leader.value,

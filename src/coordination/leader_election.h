@@ -37,7 +37,7 @@ class LeaderElection {
     Callback on_deposed;
     // Set for a stand-in, which campaigns only while this holds and after the other candidates have
     // had their turn. Any candidate replaces a stand-in at once, unless that has replaced a leader
-    // that no node reached: a node must then reach the candidate.
+    // that few nodes reached: half of them must then reach the candidate.
     absl::AnyInvocable<bool()> may_stand_in;
     // The network on which the nodes' messages may have a backlog. May be null.
     const Network* network = nullptr;

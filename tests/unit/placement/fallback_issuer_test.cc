@@ -1,6 +1,5 @@
 #include "placement/fallback_issuer.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "placement/placement_service.h"
@@ -116,6 +115,14 @@ class FallbackIssuerTest : public testing::Test {
     }
   }
 
+  // Of 20 nodes, 2 reach placement.
+  void run_partitioned_nodes_for(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
+      for (NodeId id = NodeId(3); id <= 20; ++id) issuer_.record_node_contact(id);
+      run_nodes_for(1s, {"placement-0:1"});
+    }
+  }
+
   sim::World world_;
   sim::Process server_{world_, {Role::kServer, "a", "server"}};
   bool has_issuer_led_ = false;
@@ -199,14 +206,28 @@ TEST_F(FallbackIssuerTest, ReplacesAPlacementLeaderUntilTheNodesReachItAgain) {
   EXPECT_FALSE(issuer_.is_leader());
 }
 
-// A known issue: the counts cannot tell this from an overload, in which a takeover does harm.
-TEST_F(FallbackIssuerTest, PlacementLeaderThatFewNodesReachIsExpectedToStay) {
+TEST_F(FallbackIssuerTest, ReplacesAPlacementLeaderThatFewNodesReachUntilHalfOfThemDo) {
   start_placement(0);
+  run_partitioned_nodes_for(12s);
+  EXPECT_FALSE(has_issuer_led_);
+  run_partitioned_nodes_for(8s);
   for (int second = 0; second < 30; ++second) {
-    for (NodeId id = NodeId(3); id <= 20; ++id) issuer_.record_node_contact(id);
-    run_nodes_for(1s, {"placement-0:1"});
+    ASSERT_TRUE(issuer_.is_leader());
+    run_partitioned_nodes_for(1s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_issuer_led_), "has_issuer_led_");
+  run_nodes_for(8s, {"placement-0:1"});
+  EXPECT_TRUE(placements_[0]->service.is_leader());
+}
+
+TEST_F(FallbackIssuerTest, LeavesAPlacementLeaderThatFewNodesReachWhileItLags) {
+  start_placement(0);
+  for (int round = 0; round < 10; ++round) {
+    run_partitioned_nodes_for(5s);
+    placements_[0]->process.pause();
+    world_.run_for(900ms);
+    placements_[0]->process.resume();
+  }
+  EXPECT_FALSE(has_issuer_led_);
 }
 
 TEST_F(FallbackIssuerTest, LeavesAPlacementLeaderWhileTheNodesFailAndReturn) {
