@@ -141,7 +141,13 @@ TEST_F(BackupTest, EveryDamagedMissingOrMisplacedObjectFailsVerification) {
     objects_[key] = other_pack;
     EXPECT_EQ(verify().ok(), content == other_pack) << key;
     objects_.erase(key);
-    EXPECT_FALSE(verify().ok()) << key;
+    // A deletion that a full store has refused removes these, and the backup stays whole.
+    const bool is_superseded = key.ends_with(".started") || key.ends_with(".planned");
+    EXPECT_EQ(verify().ok(), is_superseded) << key;
+    if (is_superseded) {
+      EXPECT_EQ(restore_image(find_complete_backup(store_, "acme", id).value()).value(),
+                snapshots_[1]);
+    }
     objects_ = intact;
   }
 }
