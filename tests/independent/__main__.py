@@ -45,6 +45,8 @@ def parse_arguments() -> argparse.Namespace:
                              "faults; --seconds counts from the end of the upgrade")
     parser.add_argument("--shuffle-upgrade", action="store_true",
                         help="upgrades in a random order instead of the documented one")
+    parser.add_argument("--mixed-episodes", nargs="+", choices=ROOTLESS_EPISODES, default=[],
+                        metavar="EPISODE", help="replaces the episodes between the upgrade's steps")
     parser.add_argument("--segments", action="store_true",
                         help="divides the volumes into segments of 1 MiB")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES)
@@ -54,8 +56,6 @@ def parse_arguments() -> argparse.Namespace:
             *(name for name in ROOTLESS_EPISODES if name != "standby" or arguments.standby),
             *(NETWORK_EPISODES if arguments.netns else ()),
             *(DISK_EPISODES if arguments.disk_faults else ())]
-    if arguments.segments and arguments.upgrade_from:
-        parser.error("--segments needs feature level 2, which --upgrade-from does not start with")
     if not arguments.netns and NETWORK_EPISODES.keys() & arguments.episodes:
         parser.error(f"the episodes {', '.join(NETWORK_EPISODES)} need --netns")
     return arguments
@@ -86,7 +86,7 @@ def main() -> int:
     options = RunOptions(arguments.bulkhead.resolve(), directory, arguments.seed, arguments.zones,
                          arguments.servers, arguments.shards, arguments.rate, arguments.netns,
                          arguments.upgrade_from and arguments.upgrade_from.resolve(),
-                         arguments.shuffle_upgrade, arguments.segments)
+                         arguments.shuffle_upgrade, arguments.segments, arguments.mixed_episodes)
     record = run_episodes(
         options, draw_episodes(arguments.seed, arguments.episodes, arguments.seconds))
     violations = check_record(record, arguments.api_limit_seconds)

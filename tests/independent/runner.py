@@ -7,7 +7,7 @@ import signal
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -26,7 +26,7 @@ from independent.record import Interval, Record
 from independent.segment_faults import SEGMENT_EPISODES
 from independent.snapshot_faults import SNAPSHOT_EPISODES
 from independent.testbed import Testbed, log_event
-from independent.upgrade import list_upgrade_episodes
+from independent.upgrade import MIXED_EPISODES, list_upgrade_episodes
 from independent.writer_faults import WRITER_EPISODES
 
 ROOTLESS_EPISODES = (
@@ -50,6 +50,7 @@ class RunOptions:
     previous_program: Path | None = None
     is_upgrade_shuffled: bool = False
     has_segments: bool = False
+    mixed_episode_names: Sequence[str] = ()  # Between the upgrade's steps. Empty for the default.
 
 
 def draw_episodes(seed: int, names: list[str], duration_seconds: float) -> Iterator[str]:
@@ -108,8 +109,10 @@ def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
         episodes: Iterator[tuple[str, Episode]] = (
             (name, EPISODES[name][0]) for name in episode_names)
         if options.previous_program:
+            mixed_episodes = [(name, EPISODES[name][0]) for name in options.mixed_episode_names]
             episodes = itertools.chain(list_upgrade_episodes(
-                testbed, options.program, options.is_upgrade_shuffled), episodes)
+                testbed, options.program, options.is_upgrade_shuffled,
+                mixed_episodes or MIXED_EPISODES), episodes)
         for index, (name, run_episode) in enumerate(episodes):
             log_event(f"episode {index}: {name}")
             testbed.begin_episode()

@@ -57,8 +57,9 @@ MIXED_EPISODES: list[tuple[str, Episode]] = [
     ("rejoin", run_rejoin_episode)]
 
 
-def list_upgrade_episodes(testbed: Testbed, program: Path,
-                          is_shuffled: bool) -> Iterator[tuple[str, Episode]]:
+def list_upgrade_episodes(testbed: Testbed, program: Path, is_shuffled: bool,
+                          mixed_episodes: list[tuple[str, Episode]]
+                          ) -> Iterator[tuple[str, Episode]]:
     generator = random.Random(testbed.seed)
     names = [name for role in ROLES for name in get_names(testbed, role)]
     if is_shuffled:
@@ -66,7 +67,7 @@ def list_upgrade_episodes(testbed: Testbed, program: Path,
     for name in names:
         yield f"upgrade {name}", partial(upgrade_process, name, program)
         yield "replace_primary", replace_primary
-        yield generator.choice(MIXED_EPISODES)
+        yield generator.choice(mixed_episodes)
         if name.startswith(f"{ZONE}-server"):
             yield "pending_fence", run_pending_fence_episode
     yield "finish the upgrade", partial(finish_upgrade, program)

@@ -1,0 +1,85 @@
+"""Copies and repairs between servers of this release and of 0.4.0, at feature level 3."""
+
+import itertools
+
+import nbd
+import pytest
+
+from harness import BINARY_DIRECTORY, MIB, Cli, connect_nbd, poll_command, read_range, wait_until
+from harness import write_range
+from harness.etcd_loss import list_names
+from harness.placement import disable_optional_copies
+from test_disk_faults import BAD_OFFSET, BLOCK_SIZE, DATA, corrupt_block
+
+RELEASED_PROGRAM = BINARY_DIRECTORY.parent / "releases" / "8bbe6a0d" / "bulkhead"
+pytestmark = pytest.mark.skipif(not RELEASED_PROGRAM.exists(), reason="needs `make build-releases`")
+
+ROLES = ("source", "former_member", "target")
+with_each_mix = pytest.mark.parametrize(
+    "upgraded_roles", [roles for count in (1, 2) for roles in itertools.combinations(ROLES, count)],
+    ids="+".join)
+
+
+class MixedZone:
+    """Its control plane and the servers in `upgraded_roles` run this release."""
+
+    def __init__(self, start_cluster, upgraded_roles):
+        self.cluster = cluster = start_cluster(
+            program=RELEASED_PROGRAM, servers_per_zone=3, server_capacity="32MiB")
+        disable_optional_copies(cluster)
+        volume = cluster.create_volume("db", 2 * MIB)
+        self.handle = connect_nbd(cluster.attach_volume("db"))
+        write_range(self.handle, DATA)
+        members = [volume["primary"], volume["mirror"]]
+        self.source, self.former_member = members
+        (self.target,) = set(list_names(cluster, "server")) - set(members)
+        self.upgraded_names = {*list_names(cluster, "controller", "placement"),
+                               *(getattr(self, role) for role in upgraded_roles)}
+        cluster.set_budget("0")
+        for name in sorted(self.upgraded_names):
+            cluster.stop_processes(name)
+            self.start_process(name)
+            cluster.wait_for_health("db")
+        wait_until(lambda: cluster.cli.try_run(
+            "recovery", "set-budget", "--zone", "a", "20%").returncode == 0, "copies may run", 60)
+
+    def start_process(self, name):
+        cli = Cli(program=None if name in self.upgraded_names else RELEASED_PROGRAM)
+        cli.run("dev", "start", "--dir", self.cluster.directory, name)
+
+    def lose_block_of_both_members(self):
+        """The source and the target then have an error marker, and the former member is down."""
+        self.cluster.kill_processes(self.former_member)
+        corrupt_block(self.cluster, self.source)
+        write_range(self.handle, DATA[:BLOCK_SIZE], MIB)
+        self.cluster.wait_for_health("db", excluded_server=self.former_member)
+        cookie = self.handle.aio_pread(nbd.Buffer(BLOCK_SIZE), BAD_OFFSET)
+        assert not poll_command(self.handle, cookie, 1)
+
+    def check_data(self):
+        assert read_range(self.handle, MIB + BLOCK_SIZE) == DATA + DATA[:BLOCK_SIZE]
+
+
+@with_each_mix
+def test_former_member_repairs_both_members(start_cluster, upgraded_roles):
+    zone = MixedZone(start_cluster, upgraded_roles)
+    zone.lose_block_of_both_members()
+    zone.start_process(zone.former_member)
+    zone.check_data()
+    wait_until(lambda: not zone.cluster.cli.run("volume", "explain", "db")["kept_copies"]
+               and not zone.cluster.get_volume("db")["bad_block_count"], "both are repaired", 60)
+    zone.cluster.kill_processes(zone.former_member, zone.source)
+    zone.check_data()
+
+
+@with_each_mix
+def test_copy_onto_the_former_member_keeps_the_lost_block(start_cluster, upgraded_roles):
+    zone = MixedZone(start_cluster, upgraded_roles)
+    zone.lose_block_of_both_members()
+    zone.cluster.kill_processes(zone.source)
+    zone.start_process(zone.former_member)
+    write_range(zone.handle, DATA[:BLOCK_SIZE], MIB)
+    zone.cluster.wait_for_health("db", excluded_server=zone.source)
+    zone.check_data()
+    zone.cluster.kill_processes(zone.target)
+    zone.check_data()
