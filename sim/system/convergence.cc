@@ -35,7 +35,7 @@ std::uint64_t compute_reachable_bytes(const storage::Catalog& catalog,
   std::map<const storage::Lineage*, std::set<storage::ImageSlot>> reachable_images;
   for (const auto& [id, replica] : catalog.get_replicas()) {
     if (!reserved_ids.contains(id)) continue;
-    byte_count += round_up(replica.stored.size, kChunkSize);
+    byte_count += get_provisioned_size(replica.stored.size, !replica.stored.is_retained);
     for (const auto& [slot, image] : replica.lineage->get_images()) {
       if (!image.is_deleted) reachable_images[replica.lineage].insert(slot);
     }
@@ -92,17 +92,24 @@ std::optional<Violation> check_space(const Zone& zone, const DurabilityChecker& 
   std::uint64_t origin_bytes = store.get_pinned_bytes();
   bool has_clone = false;
   std::set<PairId> reserved_ids;
-  for (const auto& [id, copy] : node->get_replicas().get_set_aside_copies().get_copies()) {
-    const bool is_needed = !zone.get_volumes().at(get_volume_id(id)).back().is_deleted() &&
-                           (durability.may_keep_copy(server, copy.record, true) ||
-                            durability.may_keep_copy(server, copy.record, false));
-    if (!is_needed && !zone.was_deleted_before_restore(get_volume_id(id))) {
-      return Violation{"leaked_space",
-                       fmt::format("{} has set aside volume {}", server.get_name(), id)};
+  const auto awaits_operator = [&](const Replica& replica) {
+    const Disposal disposal = replica.decide_release();
+    return disposal >= Disposal::kKeepLaterWrites &&
+           durability.may_keep_copy(server, replica.get_record(),
+                                    disposal == Disposal::kKeepLaterWrites);
+  };
+  for (const auto& [id, images] : node->get_replicas().get_images().get_images()) {
+    for (const Replica& image : images) {
+      const bool is_needed =
+          !zone.get_volumes().at(get_volume_id(id)).back().is_deleted() && awaits_operator(image);
+      if (!is_needed && !zone.was_deleted_before_restore(get_volume_id(id))) {
+        return Violation{"leaked_space",
+                         fmt::format("{} retains an image of volume {}", server.get_name(), id)};
+      }
+      has_clone = true;
+      reserved_ids.insert(image.get_store_id());
+      expected_bytes += get_provisioned_size(image.get_stored().size, /*is_reserved=*/false);
     }
-    has_clone = true;
-    reserved_ids.insert(copy.store_id);
-    expected_bytes += round_up(store.find_replica(copy.store_id)->size, kChunkSize);
   }
   for (const PairId id : store.list_replicas()) {
     if (reserved_ids.contains(id)) continue;
@@ -115,10 +122,7 @@ std::optional<Violation> check_space(const Zone& zone, const DurabilityChecker& 
     has_clone |= node->get_replicas().get_snapshots().get_origin_cut_id(id) != 0;
     const pb::VolumeRecord& record = zone.get_volumes().at(get_volume_id(id)).back();
     const bool is_cached = replica != nullptr && replica->is_cached();
-    const Disposal disposal = replica != nullptr ? replica->decide_release() : Disposal::kDelete;
-    const bool is_kept = disposal >= Disposal::kKeepLaterWrites &&
-                         durability.may_keep_copy(server, replica->get_record(),
-                                                  disposal == Disposal::kKeepLaterWrites);
+    const bool is_kept = replica != nullptr && awaits_operator(*replica);
     const bool is_needed = is_cached || is_kept ||
                            record.primary_node_id() == store.get_node_id() ||
                            record.mirror_node_id() == store.get_node_id() ||

@@ -105,39 +105,29 @@ std::size_t ZoneOperator::discard_kept_copies() {
   for (const auto& server : zone_.get_servers()) {
     for (const Shard* shard : server->list_shards()) {
       ReplicaTable& replicas = shard->get_node()->get_replicas();
-      for (const auto& [id, replica] : replicas.get_replicas()) {
-        if (replica.decide_release() < Disposal::kKeepLaterWrites) continue;
-        discard_copy(*server, id, replica.get_stored().last_sequence);
+      const auto discard_if_kept = [&](const Replica& replica) {
+        if (replica.decide_release() < Disposal::kKeepLaterWrites) return;
+        discard_copy(*server, replica);
         ++copy_count;
-      }
-      for (const auto& [id, copy] : replicas.get_set_aside_copies().get_copies()) {
-        discard_copy(*server, id, copy.last_sequence);
-        ++copy_count;
-      }
+      };
+      for (const auto& [id, replica] : replicas.get_replicas()) discard_if_kept(replica);
+      for (const auto& [id, images] : replicas.get_images().get_images())
+        std::ranges::for_each(images, discard_if_kept);
     }
   }
   return copy_count;
 }
 
-void ZoneOperator::discard_copy(const ServerHost& server, PairId id, Sequence last_sequence) {
-  spdlog::debug("DISCARD volume {} on {}", id, server.get_name());
+void ZoneOperator::discard_copy(const ServerHost& server, const Replica& copy) {
+  spdlog::debug("DISCARD volume {} on {}", copy.get_id(), server.get_name());
   pb::ControllerRequest request;
   request.set_is_operator(true);
-  request.mutable_volume()->set_volume_id(id);
-  request.mutable_discard_copy()->set_server_name(server.get_name());
-  request.mutable_discard_copy()->set_last_sequence(last_sequence);
-  const auto send_request = [&](const pb::ReplicaRecord& record) {
-    request.mutable_discard_copy()->set_member_epoch(get_member_epoch(record, false));
-    zone_.get_controller_client().call(request, 5s, [](const auto&) {});
-  };
-  for (const Shard* shard : server.list_shards()) {
-    ReplicaTable& replicas = shard->get_node()->get_replicas();
-    const Replica* replica = replicas.find_replica(id);
-    if (replica != nullptr && replica->decide_release() >= Disposal::kKeepLaterWrites)
-      send_request(replica->get_record());
-    if (const auto* copy = replicas.get_set_aside_copies().find_copy(id))
-      send_request(copy->record);
-  }
+  request.mutable_volume()->set_volume_id(copy.get_id());
+  pb::CopySelector& selector = *request.mutable_discard_copy();
+  selector.set_server_name(server.get_name());
+  selector.set_last_sequence(copy.get_stored().last_sequence);
+  selector.set_member_epoch(get_member_epoch(copy.get_record(), /*is_member=*/false));
+  zone_.get_controller_client().call(request, 5s, [](const auto&) {});
 }
 
 std::vector<ZoneOperator::Survivor> ZoneOperator::list_waiting_survivors() const {

@@ -50,7 +50,7 @@ class ZoneOperator {
   void remove_awaited_victim();
   void add_capacity();
   void deny_old_disks(const pb::WitnessRequest& statement);
-  void discard_copy(const ServerHost& server, PairId id, Sequence last_sequence);
+  void discard_copy(const ServerHost& server, const Replica& copy);
 
   World& world_;
   Zone& zone_;

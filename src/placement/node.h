@@ -188,10 +188,10 @@ struct Node {
     const std::uint64_t free_bytes = space.get_free_bytes() + space.get_reservation(pair_id);
     if (const KeptCopy* kept = find_kept_copy(pair_id)) {
       if (kept->content == pb::KeptCopyReport::BLOCKING) return 0;
-      // A copy that is set aside also pins its data.
-      return kept->content == pb::KeptCopyReport::WRITES
-                 ? subtract_saturating(free_bytes, kept->stored_bytes)
-                 : free_bytes + kept->size_bytes;
+      // A whole copy replaces every chunk of the image that the target retains.
+      return subtract_saturating(
+          free_bytes + kept->size_bytes,
+          kept->content == pb::KeptCopyReport::WRITES ? kept->stored_bytes : 0);
     }
     const Candidate* candidate = find_candidate(pair_id);
     return free_bytes + (candidate == nullptr || candidate->is_standby ? 0 : candidate->size_bytes);

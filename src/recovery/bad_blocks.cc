@@ -120,8 +120,7 @@ std::vector<ImageId> list_images(const Store& store, const ReplicaTable& replica
     images.emplace_back(store_id, kOriginSnapshotId);
   };
   add_lineage(id);
-  const auto [first, last] = replicas.get_set_aside_copies().get_copies().equal_range(id);
-  for (auto entry = first; entry != last; ++entry) add_lineage(entry->second.store_id);
+  for (const PairId store_id : replicas.get_images().list_store_ids(id)) add_lineage(store_id);
   return images;
 }
 
@@ -158,16 +157,15 @@ BlockMatch match_block(const Replica& former, const PairHistory& history, std::u
 
 BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId member_id,
                             const PairHistory& history, std::uint64_t offset,
-                            const BlockOrigin& origin, SnapshotId snapshot_id) {
-  const PairId id = copy.get_id();
-  const ImageId image(id, snapshot_id);
+                            const BlockOrigin& origin) {
+  const PairId id = copy.get_store_id();
   const pb::KeptBlocks& kept = copy.get_record().kept_blocks();
   const std::uint64_t index = offset / kChunkSize;
   const auto descent = history.find_descent(copy.get_history());
   // A block that is not written may have been cleared by a copy that stopped inside its chunk.
   if (!copy.get_record().has_kept_blocks() || !copy.can_supply_blocks() || !descent ||
       kept.has_own_revert() || kept.last_sequence() < origin.sequence ||
-      (store.get_written_blocks(image, index) & compute_block_mask(index, {offset, kBlockSize})) ==
+      (store.get_written_blocks(id, index) & compute_block_mask(index, {offset, kBlockSize})) ==
           0) {
     return BlockMatch::kNone;
   }
@@ -180,12 +178,6 @@ BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId memb
                                       : origin.sequence <= shared_sequence;
   const BlockMatch inexact_match =
       has_acknowledged_writes ? BlockMatch::kAcknowledged : BlockMatch::kNone;
-  // A snapshot has neither marks nor a version for each block.
-  if (snapshot_id != 0) {
-    return has_members_writes && store.get_chunk_version(image, index) <= shared_sequence
-               ? BlockMatch::kExact
-               : inexact_match;
-  }
   // Another source may have sent a write that this member lacks.
   const bool is_unchanged =
       kept.source_node_id() == member_id ||
@@ -199,29 +191,6 @@ BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId memb
                                     history.get_list(), origin.cutover_epoch));
   return has_members_writes && is_unchanged && !may_have_own_write ? BlockMatch::kExact
                                                                    : inexact_match;
-}
-
-// The pair takes such a block like an exact one. So it is kept only if the source's mark proves
-// that no member has returned another content.
-bool keeps_own_block(const Store& store, const Replica& candidate, NodeId source_id,
-                     std::uint64_t offset, const BlockOrigin& origin, SnapshotId snapshot_id) {
-  if (snapshot_id == 0 && !origin.has_uncommitted_write &&
-      find_block_origin(store, candidate.get_id(), offset) == origin) {
-    return true;
-  }
-  const PairHistory history = candidate.get_history();
-  const BlockMatch match =
-      match_kept_block(store, candidate, source_id, history, offset, origin, snapshot_id);
-  const auto has_kept_mark = [&](const pb::Cutover& cutover) {
-    return cutover.epoch() <= origin.cutover_epoch || cutover.has_copied_all_marks();
-  };
-  const Epoch former_epoch(candidate.get_record().kept_blocks().cutover_epoch());
-  return match == BlockMatch::kExact ||
-         (match == BlockMatch::kAcknowledged &&
-          origin.cutover_epoch < history.get_cutover_epoch() &&
-          is_removed_from_pair(store.get_node_id(), former_epoch, history.get_list(),
-                               origin.cutover_epoch) &&
-          std::ranges::all_of(history.get_list().cutovers(), has_kept_mark));
 }
 
 // A source may have missed the commit of its own cutover, so its `cutover_epoch` may be the earlier

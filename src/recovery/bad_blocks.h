@@ -51,14 +51,9 @@ BlockMatch match_block(const Replica& former, const PairHistory& history, std::u
                        const BlockOrigin& origin);
 
 // The same for a copy with KeptBlocks, and a block that is bad on the member `member_id`.
-// `snapshot_id` is 0 for the head, or kPreservedHeadId.
 BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId member_id,
                             const PairHistory& history, std::uint64_t offset,
-                            const BlockOrigin& origin, SnapshotId snapshot_id = SnapshotId());
-// Whether a candidate keeps its block in the place of an error marker from `source_id`.
-bool keeps_own_block(const Store& store, const Replica& candidate, NodeId source_id,
-                     std::uint64_t offset, const BlockOrigin& origin,
-                     SnapshotId snapshot_id = SnapshotId());
+                            const BlockOrigin& origin);
 
 // Whether the former member `node_id` is the one that bad blocks from the pair of `origin_epoch`
 // depend on: the member that this pair's cutover removed. `cutovers` are those of a present member.

@@ -165,7 +165,6 @@ void ChunkSender::extend_empty_run(Piece& piece) {
   pb::CopyData& header = piece.header;
   while (!reads_.empty() && header.following_empty_count() + 1 < kMaxEmptyRunLength) {
     const ChunkRead& read = *reads_.front();
-    // The progress stays behind once a chunk has been deferred.
     const std::uint64_t index = header.offset() / kChunkSize + header.following_empty_count() + 1;
     if (read.range.length != 0 || read.step.index != index ||
         index != header.progress().end_index() ||

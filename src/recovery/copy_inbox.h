@@ -21,8 +21,8 @@ class CopyInbox {
     Buffer payload;
     // Holds `payload`. The inbox discards it unless the handler takes it.
     std::optional<StagedChunk> staged_chunk;
-    // What the preserved head has in the range of `payload`. Read only if that has error markers.
-    ReadResult preserved_content;
+    // What the replica holds at the offsets of the message's error markers and marks, if written.
+    std::map<std::uint64_t, ReadResult> own_blocks;
   };
 
   CopyInbox(Runtime& runtime, Store& store, IoScheduler& scheduler,
@@ -41,10 +41,12 @@ class CopyInbox {
     Entry entry;
     bool is_ready = true;
     bool is_dropped = false;
+    bool has_read_blocks = false;
   };
 
   void stage_chunk(Slot& slot, IoTicket ticket);
-  void read_preserved_head(Slot& slot);
+  // Returns whether the slot has to wait for a read.
+  bool read_own_blocks(Slot& slot);
   void deliver_messages(PairId id);
 
   Runtime& runtime_;

@@ -9,7 +9,6 @@ namespace {
 constexpr std::size_t kMaxListedChunkCount = 65536;
 constexpr std::uint64_t kPageChunkCount = 4096;
 constexpr std::size_t kMaxKeptBlockCount = 65536;
-constexpr std::size_t kMaxDeferredChunkCount = kMaxListedChunkCount / 2;
 
 }  // namespace
 
@@ -40,7 +39,6 @@ bool CopySchedule::add_candidate_list(const pb::ChunkList& list) {
     lister_.emplace(store_, pair_id_, watermarks_, 0, dirty_);
     // Without a watermark the candidate lists all that it holds, so the rest is empty already.
     lister_->omit_trims(initial_committed_sequence_);
-    if (list.defers_uncommitted_writes()) remaining_deferral_count_ = kMaxDeferredChunkCount;
   }
   const std::uint64_t first_index =
       std::exchange(candidate_end_index_, std::min(list.end_index(), kMaxChunkCount));
@@ -122,41 +120,24 @@ void CopySchedule::begin_pass() {
   unlisted_trims_.reset();
 }
 
-void CopySchedule::defer_uncommitted_chunks(std::uint64_t end_index) {
-  for (; remaining_deferral_count_ > 0 && !has_finished_pass_; --remaining_deferral_count_) {
-    const std::optional<std::uint64_t> index = dirty_.find_chunk(next_index_, end_index);
-    if (!index) return;
-    // A chunk without data has no version.
-    Sequence version = store_.get_chunk_version(pair_id_, *index);
-    if (version == 0) version = dirty_.get_version(*index);
-    if (version <= initial_committed_sequence_) return;
-    first_deferred_index_ = std::min(first_deferred_index_, *index);
-    next_index_ = *index + 1;
-  }
-}
-
 std::optional<CopySchedule::Step> CopySchedule::take_step() {
   if (!lister_ || (!pass_sequence_ && is_finished())) return std::nullopt;
   if (!pass_sequence_) begin_pass();
   const std::uint64_t end_index = get_listed_end_index();
-  defer_uncommitted_chunks(end_index);
   std::optional<Step> step;
   if (const auto index = dirty_.find_chunk(next_index_, end_index)) {
     next_index_ = *index + 1;
-    step = {*index,
-            dirty_.take_chunk(*index),
-            {std::min(next_index_, first_deferred_index_), *pass_sequence_},
-            find_kept_mask(*index)};
+    step = {
+        *index, dirty_.take_chunk(*index), {next_index_, *pass_sequence_}, find_kept_mask(*index)};
     step->chunk.version = std::max(step->chunk.version, last_long_trim_);
   }
   if (end_index < kMaxChunkCount || dirty_.find_chunk(next_index_, end_index)) return step;
-  if (step) step->progress.end_index = first_deferred_index_;
+  if (step) step->progress.end_index = kMaxChunkCount;
   if (step && is_bug_injected("watermark_at_pass_end")) {
     step->progress.sequence = store_.find_replica(pair_id_)->committed_sequence;
   }
   pass_sequence_.reset();
   has_finished_pass_ = true;
-  first_deferred_index_ = kMaxChunkCount;
   next_index_ = 0;
   if (!is_finished()) on_listed_();
   return step;

@@ -59,8 +59,6 @@ class CopySchedule {
   [[nodiscard]] std::uint64_t get_listed_end_index() const;
   [[nodiscard]] bool should_list_from(std::uint64_t index) const;
   void begin_pass();
-  // Skips the next dirty chunks before `end_index` that the first pass leaves to the second.
-  void defer_uncommitted_chunks(std::uint64_t end_index);
   // For the chunks from `first_index` to the end of the candidate's latest list.
   void add_kept_blocks(std::uint64_t first_index);
   [[nodiscard]] DirtyBlocks::Mask find_kept_mask(std::uint64_t index) const;
@@ -77,8 +75,6 @@ class CopySchedule {
   std::optional<Sequence> pass_sequence_;
   std::uint64_t next_index_ = 0;
   bool has_finished_pass_ = false;
-  std::size_t remaining_deferral_count_ = 0;
-  std::uint64_t first_deferred_index_ = kMaxChunkCount;  // Of the running pass.
   std::optional<UnlistedTrims> unlisted_trims_;
   Sequence last_long_trim_;
   Sequence initial_committed_sequence_;  // No pass has a lower sequence.

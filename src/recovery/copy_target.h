@@ -42,14 +42,11 @@ class CopyTarget {
     std::uint64_t received_count = 0;
     Time paused_until = Time::min();  // See StandbyPacer. It delays acknowledgements.
     bool is_flush_pending = false;
-    bool is_out_of_space = false;      // For what it shares with clones, or has to keep.
-    std::uint64_t uncleared_mask = 0;  // Of the chunk in progress. See defer_clearing().
+    bool is_out_of_space = false;  // For what it shares with clones, or has to keep.
     bool is_source_of_level1 = false;
-    bool needs_preserved_head = false;
-    Sequence source_committed_sequence;
+    CopySourceFacts source_facts;
     // The blocks that a checksum has shown to differ from those that the source has lost.
     std::set<std::uint64_t> outdated_offsets;
-    bool is_set_aside = false;
     std::shared_ptr<DirtyChunkLister> lister;  // Of the latest list.
     Time idle_since;  // The last message or probe of a running copy, or its end.
   };
@@ -63,16 +60,12 @@ class CopyTarget {
   void start_chunk_list(const Replica& replica, std::uint64_t first_index);
   void continue_chunk_list(PairId id, bool is_first_list);
   bool install_data(Replica& replica, CopyInbox::Entry& entry);
-  // Both return false if the piece would destroy a block that the candidate has to keep.
-  bool preserve_head(Replica& replica, const pb::CopyData& data);
-  bool set_aside_intact_blocks(const Replica& replica, const CopyInbox::Entry& entry);
-  [[nodiscard]] bool has_preserved_block(const CopyInbox::Entry& entry, std::uint64_t offset) const;
-  [[nodiscard]] bool is_preserved_block_kept(const Replica& replica, const CopyInbox::Entry& entry,
-                                             int bad_block_index) const;
-  [[nodiscard]] bool is_own_block_kept(const Replica& replica, const pb::CopyData& data,
+  // Both return false for lack of space.
+  bool unshare_marked_block(PairId id, CopyInbox::Entry& entry, std::uint64_t offset);
+  bool retain_replaced_blocks(const Replica& replica, const CopyInbox::Entry& entry);
+  [[nodiscard]] bool is_own_block_kept(PairId id, const pb::CopyData& data,
                                        int bad_block_index) const;
   [[nodiscard]] Sequence choose_version(PairId id, const pb::CopyData& data) const;
-  void defer_clearing(PairId id, pb::CopyData& data, ByteRange range);
   bool clear_following_chunks(const Replica& replica, const pb::CopyData& data, Sequence version);
   bool make_room_for_install(PairId id, ByteRange range);
   void install_payload(const Replica& replica, const CopyInbox::Entry& entry, Sequence version);

@@ -21,22 +21,30 @@ bool may_hold_later_write(const Store& store, const Replica& former,
     return false;
   }
   // A chunk without data has no version, although it may have been trimmed.
-  const Sequence version = store.get_block_version(former.get_id(), request.offset());
+  const Sequence version = store.get_block_version(former.get_store_id(), request.offset());
   return version == 0 || version > request.last_sequence();
 }
 
-// How the replica's block relates to the one that `message` asks for. `snapshot_id` is 0 for the
-// head, or kPreservedHeadId.
-BlockMatch match_request(const Store& store, ReplicaTable& replicas, NodeId sender,
-                         const pb::PeerMessage& message, SnapshotId snapshot_id = SnapshotId()) {
-  const Replica* replica = replicas.find_replica(PairId(message.volume_id()));
+// The replicas that may answer `message` by their versions.
+std::vector<Replica*> list_holders(ReplicaTable& replicas, const pb::PeerMessage& message) {
+  const PairId id(message.volume_id());
+  if (!message.has_fetch_block()) return replicas.list_former_replicas(id);
+  Replica* replica = replicas.find_replica(id);
+  return replica != nullptr ? std::vector{replica} : std::vector<Replica*>();
+}
+
+Replica* find_holder(ReplicaTable& replicas, const pb::PeerMessage& message, PairId store_id) {
+  const std::vector<Replica*> holders = list_holders(replicas, message);
+  const auto found = std::ranges::find(holders, store_id, &Replica::get_store_id);
+  return found != holders.end() ? *found : nullptr;
+}
+
+// How the block of `replica`, which may be null, relates to the one that `message` asks for.
+BlockMatch match_request(const Store& store, const ReplicaTable& replicas, const Replica* replica,
+                         NodeId sender, const pb::PeerMessage& message) {
   const pb::FetchBlock& request = get_block_request(message);
   const ByteRange range{request.offset(), kBlockSize};
   if (replica == nullptr || !replica->contains(range)) return BlockMatch::kNone;
-  if (snapshot_id != 0 && (!replica->is_former_member() ||
-                           store.find_snapshot({replica->get_id(), snapshot_id}) == nullptr)) {
-    return BlockMatch::kNone;
-  }
   if (message.has_fetch_block()) {
     // A later write reaches the requester by itself, with its sequence number.
     const bool is_current = replica->has_peer(sender) &&
@@ -53,10 +61,8 @@ BlockMatch match_request(const Store& store, ReplicaTable& replicas, NodeId send
                                   : replica->get_history();
   const BlockOrigin origin{Epoch(request.epoch()), Sequence(request.committed_sequence()),
                            request.has_uncommitted_write()};
-  if (replica->is_former_member() && (replica->get_record().is_partial() || snapshot_id != 0)) {
-    return match_kept_block(store, *replica, sender, history, request.offset(), origin,
-                            snapshot_id);
-  }
+  if (replica->get_record().is_partial())
+    return match_kept_block(store, *replica, sender, history, request.offset(), origin);
   const BlockMatch match = match_block(*replica, history, request.offset(), origin);
   return may_hold_later_write(store, *replica, request) ? std::min(match, BlockMatch::kAcknowledged)
                                                         : match;
@@ -69,11 +75,13 @@ std::vector<std::uint32_t> list_checksums(const pb::FetchBlock& request) {
   return checksums;
 }
 
-// Another image stands in for a bad block of the head, as if the disk had returned it again.
-void read_block(Store& store, const ReplicaTable& replicas, PairId id, std::uint64_t offset,
-                absl::AnyInvocable<void(ReadResult)> completion) {
-  store.read(id, {offset, kBlockSize},
-             [&store, images = list_other_images(store, replicas, id), offset,
+// Another image stands in for a bad block of `holder`, as if the disk had returned it again.
+void read_block(Store& store, const ReplicaTable& replicas, const Replica& holder,
+                std::uint64_t offset, absl::AnyInvocable<void(ReadResult)> completion) {
+  std::vector<ImageId> images = list_images(store, replicas, holder.get_id());
+  std::erase(images, ImageId(holder.get_store_id()));
+  store.read(holder.get_store_id(), {offset, kBlockSize},
+             [&store, images = std::move(images), offset,
               completion = std::move(completion)](ReadResult content) mutable {
                if (content.bad_blocks.empty()) return completion(std::move(content));
                std::vector<std::uint32_t> checksums = content.lost_checksums;
@@ -92,6 +100,10 @@ bool is_removed_member(const Store& store, const Replica& former, const pb::Fetc
   if (record.is_unused_copy() || (record.is_partial() && !record.has_kept_blocks())) return false;
   const Epoch cutover_epoch(record.is_partial() ? record.kept_blocks().cutover_epoch()
                                                 : record.cutover_epoch());
+  // The node of an image may have been the source of a later cutover, with another replica.
+  if (former.is_image() && cutover_epoch != request.epoch() &&
+      record.sealed_epoch() != request.epoch())
+    return false;
   return is_removed_from_pair(store.get_node_id(), cutover_epoch, request.history(),
                               Epoch(request.epoch()));
 }
@@ -105,7 +117,7 @@ bool needs_write(const Store& store, const Replica& replica, const pb::FetchBloc
 // Says whether a member of an earlier pair may hold the block that is bad on `replica`.
 void describe_bad_block(const Store& store, const Replica& replica, const pb::FetchBlock& request,
                         pb::FetchedBlock& block) {
-  const auto origin = find_block_origin(store, replica.get_id(), request.offset());
+  const auto origin = find_block_origin(store, replica.get_store_id(), request.offset());
   bool may_be_elsewhere = origin && is_from_earlier_pair(replica, *origin);
   if (replica.is_former_member()) {
     if (request.epoch() >= request.cutover_epoch()) {
@@ -124,6 +136,14 @@ void describe_bad_block(const Store& store, const Replica& replica, const pb::Fe
   block.set_outcome(may_be_elsewhere ? pb::FetchedBlock::INHERITED : pb::FetchedBlock::BAD);
 }
 
+// Of several replicas' answers, the highest is sent. Short of the exact block, that is the removed
+// member's.
+auto rank_answer(const pb::FetchedBlock& block) {
+  const bool is_found = block.outcome() == pb::FetchedBlock::FOUND;
+  return std::tuple(block.outcome() != pb::FetchedBlock::RETRY, is_found && block.is_exact(),
+                    !block.needs_write(), block.is_exact(), is_found);
+}
+
 }  // namespace
 
 void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
@@ -133,59 +153,53 @@ void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
               .relay = std::move(relay),
               .message = make_peer_message(PairId(message.volume_id()), message.exchange_id())};
   reply.message.mutable_fetched_block()->set_offset(offset);
-  if (match_request(store_, replicas_, sender, message) == BlockMatch::kNone)
-    return search_preserved_head(message, std::move(reply));
-  const bool was_marked =
-      find_block_origin(store_, PairId(message.volume_id()), offset).has_value();
-  auto queue_block = [this, message, was_marked,
-                      reply = std::move(reply)](ReadResult content) mutable {
-    pb::FetchedBlock& block = *reply.message.mutable_fetched_block();
-    if (const BlockMatch match = match_request(store_, replicas_, reply.receiver, message);
-        match != BlockMatch::kNone) {
-      Replica& replica = *replicas_.find_replica(PairId(message.volume_id()));
-      block.set_is_exact(match == BlockMatch::kExact);
-      if (content.bad_blocks.empty()) {
-        block.set_outcome(pb::FetchedBlock::FOUND);
-        reply.payload = std::move(content.data);
-        if (replica.is_former_member()) replicas_.record_supplied_block(replica);
-      } else {
-        // A block that was marked may have been repaired since the read began.
-        if (replica.is_member() && !was_marked)
-          mark_bad_block(store_, replicas_, replica, block.offset());
-        describe_bad_block(store_, replica, get_block_request(message), block);
-        block.set_lost_checksum(content.lost_checksums.front());
-      }
-      block.set_needs_write(needs_write(store_, replica, get_block_request(message)));
-    }
-    search_preserved_head(message, std::move(reply));
-  };
-  read_block(store_, replicas_, PairId(message.volume_id()), offset, std::move(queue_block));
+  std::vector<PairId> store_ids;
+  for (const Replica* holder : list_holders(replicas_, message))
+    store_ids.push_back(holder->get_store_id());
+  search_replicas(message, std::move(store_ids), std::move(reply));
 }
 
-void RepairSource::search_preserved_head(const pb::PeerMessage& request, Reply reply) {
-  if (request.has_fetch_block() || reply.has_exact_block())
-    return search_images(request, std::move(reply));
-  const ImageId image(PairId(request.volume_id()), kPreservedHeadId);
-  if (match_request(store_, replicas_, reply.receiver, request, image.snapshot_id) ==
-      BlockMatch::kNone) {
-    return search_images(request, std::move(reply));
-  }
-  store_.read(
-      image, {request.fetch_former_block().offset(), kBlockSize},
-      [this, request, image, reply = std::move(reply)](ReadResult content) mutable {
-        const BlockMatch match =
-            match_request(store_, replicas_, reply.receiver, request, image.snapshot_id);
-        if (match != BlockMatch::kNone && content.bad_blocks.empty()) {
-          Replica& replica = *replicas_.find_replica(image.pair_id);
-          const pb::FetchBlock& fetch = request.fetch_former_block();
-          const bool is_removed = is_removed_from_pair(
-              store_.get_node_id(), Epoch(replica.get_record().kept_blocks().cutover_epoch()),
-              fetch.history(), Epoch(fetch.epoch()));
-          reply.set_found_block(std::move(content.data), match, /*needs_write=*/!is_removed);
-          replicas_.record_supplied_block(replica);
-        }
-        search_images(request, std::move(reply));
-      });
+void RepairSource::search_replicas(const pb::PeerMessage& request, std::vector<PairId> store_ids,
+                                   Reply reply) {
+  std::erase_if(store_ids, [&](PairId id) {
+    return match_request(store_, replicas_, find_holder(replicas_, request, id), reply.receiver,
+                         request) == BlockMatch::kNone;
+  });
+  if (store_ids.empty() || reply.has_exact_block()) return search_images(request, std::move(reply));
+  const PairId store_id = store_ids.back();
+  store_ids.pop_back();
+  const std::uint64_t offset = get_block_request(request).offset();
+  const bool was_marked = find_block_origin(store_, store_id, offset).has_value();
+  auto add_answer = [this, request, store_id, was_marked, store_ids = std::move(store_ids),
+                     reply = std::move(reply)](ReadResult content) mutable {
+    Replica* holder = find_holder(replicas_, request, store_id);
+    const BlockMatch match = match_request(store_, replicas_, holder, reply.receiver, request);
+    if (match == BlockMatch::kNone)
+      return search_replicas(request, std::move(store_ids), std::move(reply));
+    const pb::FetchBlock& fetch = get_block_request(request);
+    pb::FetchedBlock block;
+    block.set_offset(fetch.offset());
+    block.set_is_exact(match == BlockMatch::kExact);
+    if (content.bad_blocks.empty()) {
+      block.set_outcome(pb::FetchedBlock::FOUND);
+      if (holder->is_former_member()) replicas_.record_supplied_block(*holder);
+    } else {
+      // A block that was marked may have been repaired since the read began.
+      if (holder->is_member() && !was_marked)
+        mark_bad_block(store_, replicas_, *holder, block.offset());
+      describe_bad_block(store_, *holder, fetch, block);
+      block.set_lost_checksum(content.lost_checksums.front());
+      content.data = {};
+    }
+    block.set_needs_write(needs_write(store_, *holder, fetch));
+    if (rank_answer(block) > rank_answer(reply.message.fetched_block())) {
+      *reply.message.mutable_fetched_block() = std::move(block);
+      reply.payload = std::move(content.data);
+    }
+    search_replicas(request, std::move(store_ids), std::move(reply));
+  };
+  read_block(store_, replicas_, *find_holder(replicas_, request, store_id), offset,
+             std::move(add_answer));
 }
 
 void RepairSource::search_images(const pb::PeerMessage& request, Reply reply) {
@@ -196,14 +210,17 @@ void RepairSource::search_images(const pb::PeerMessage& request, Reply reply) {
                     reply = std::move(reply)](Buffer data) mutable {
     if (data.empty()) return queue_reply(std::move(reply));
     // A peer's FOUND would vouch for the block by its sequence numbers.
-    if (is_for_peer) {
-      reply.payload = std::move(data);
-    } else {
-      reply.set_found_block(std::move(data), BlockMatch::kNone, /*needs_write=*/true);
+    if (!is_for_peer) {
+      pb::FetchedBlock& block = *reply.message.mutable_fetched_block();
+      block.set_outcome(pb::FetchedBlock::FOUND);
+      block.set_is_exact(false);
+      block.set_needs_write(true);
+      block.clear_earlier_origin();
+      block.clear_lost_checksum();
     }
-    Replica* replica = replicas_.find_replica(id);
-    if (replica != nullptr && replica->is_former_member())
-      replicas_.record_supplied_block(*replica);
+    reply.payload = std::move(data);
+    for (Replica* former : replicas_.list_former_replicas(id))
+      replicas_.record_supplied_block(*former);
     queue_reply(std::move(reply));
   };
   find_lost_content(store_, list_images(store_, replicas_, id), fetch.offset(),
@@ -213,16 +230,6 @@ void RepairSource::search_images(const pb::PeerMessage& request, Reply reply) {
 bool RepairSource::Reply::has_exact_block() const {
   const pb::FetchedBlock& block = message.fetched_block();
   return block.outcome() == pb::FetchedBlock::FOUND && block.is_exact();
-}
-
-void RepairSource::Reply::set_found_block(Buffer data, BlockMatch match, bool needs_write) {
-  pb::FetchedBlock& block = *message.mutable_fetched_block();
-  block.set_outcome(pb::FetchedBlock::FOUND);
-  block.set_is_exact(match == BlockMatch::kExact);
-  block.set_needs_write(needs_write);
-  block.clear_earlier_origin();
-  block.clear_lost_checksum();
-  payload = std::move(data);
 }
 
 void RepairSource::queue_reply(Reply reply) {

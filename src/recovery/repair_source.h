@@ -35,12 +35,11 @@ class RepairSource {
     Buffer payload;
 
     [[nodiscard]] bool has_exact_block() const;
-    void set_found_block(Buffer data, BlockMatch match, bool needs_write);
   };
 
-  // Each improves a reply that has no exact block, and passes it to the next. The first goes by
-  // versions, and the second by the request's checksums.
-  void search_preserved_head(const pb::PeerMessage& request, Reply reply);
+  // Each improves a reply that has no exact block, and passes it to the next. The first goes by the
+  // versions of the replicas `store_ids`, and the second by the request's checksums.
+  void search_replicas(const pb::PeerMessage& request, std::vector<PairId> store_ids, Reply reply);
   void search_images(const pb::PeerMessage& request, Reply reply);
   void queue_reply(Reply reply);
   void send_replies();

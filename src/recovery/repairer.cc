@@ -165,7 +165,7 @@ bool Repairer::learn_checksum(PairId id, Repair& repair, std::uint32_t checksum,
     return false;
   }
   checksums.push_back(checksum);
-  for (auto& [node_id, request] : repair.requests) request = {.link = request.link};
+  for (auto& [holder, request] : repair.requests) request = {.link = request.link};
   search_own_images(id, repair);
   return true;
 }
@@ -210,7 +210,8 @@ Repairer::Progress Repairer::request_from_holders(Replica& replica, Repair& repa
   std::vector<const pb::Member*> holders = list_other_holders(replica, repair);
   holders.insert(holders.begin(), &replica.get_peer());
   const auto get_sending_time = [&](const pb::Member* holder) {
-    const auto request = repair.requests.find(NodeId(holder->node_id()));
+    const auto request =
+        repair.requests.find({NodeId(holder->node_id()), holder == &replica.get_peer()});
     return request != repair.requests.end() ? request->second.sent_at : Time::min();
   };
   std::ranges::stable_sort(holders, {}, get_sending_time);
@@ -218,7 +219,8 @@ Repairer::Progress Repairer::request_from_holders(Replica& replica, Repair& repa
                           (is_locating && runtime_.get_time() < repair.started_at + kSearchTimeout);
   Progress progress = is_waiting ? Progress::kWaiting : Progress::kFinished;
   for (const pb::Member* holder : holders) {
-    progress = std::max(progress, request_block(replica, repair, *holder));
+    progress =
+        std::max(progress, request_block(replica, repair, *holder, holder == &replica.get_peer()));
   }
   release_earlier_pairs(replica, repair);
   if (progress == Progress::kFinished && repair.is_missing_on_peer && !may_survive(replica, repair))
@@ -243,10 +245,10 @@ std::vector<const pb::Member*> Repairer::list_other_holders(const Replica& repli
 }
 
 Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
-                                           const pb::Member& holder) {
+                                           const pb::Member& holder, bool is_for_peer) {
   const Time now = runtime_.get_time();
   const NodeId holder_id(holder.node_id());
-  Request& request = repair.requests[holder_id];
+  Request& request = repair.requests[{holder_id, is_for_peer}];
   if (!repair.is_awaited && request.id != 0) {
     if (request.is_answered || request.link->is_failing()) return Progress::kFinished;
     if (now < request.sent_at + request.timeout) return Progress::kWaiting;
@@ -257,7 +259,6 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
       request.is_outstanding ? request.sent_at - request.first_sent_at : Duration::zero();
   if (now < request.sent_at + std::clamp(waited_time, kRetryInterval, kMaxRetryInterval))
     return Progress::kWaiting;
-  const bool is_for_peer = replica.has_peer(holder_id);
   request.link =
       is_for_peer && replica.is_relayed() ? replica.get_relay() : links_.acquire_link(holder);
   if (request.link->is_failing()) return Progress::kFinished;
@@ -327,8 +328,10 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   const auto found = repairs_.find(address);
   if (found == repairs_.end()) return;
   Repair& repair = found->second;
-  const auto entry = repair.requests.find(sender);
-  if (entry == repair.requests.end() || entry->second.id != message.exchange_id()) return;
+  const auto entry = std::ranges::find_if(repair.requests, [&](const auto& sent) {
+    return sent.first.first == sender && sent.second.id == message.exchange_id();
+  });
+  if (entry == repair.requests.end()) return;
   Request& request = entry->second;
   if (!std::exchange(request.is_outstanding, false)) return;
   request.is_answered = true;
@@ -336,7 +339,7 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
     attempt_timeouts_.erase(sender);
   Replica* replica = find_replica(address, repair);
   if (replica == nullptr) return finish_repair(address, true);
-  if (request.is_for_peer != replica->has_peer(sender)) return;
+  if (request.is_for_peer && !replica->has_peer(sender)) return;
   const bool is_found = block.outcome() == pb::FetchedBlock::FOUND && payload.size() == kBlockSize;
   const bool has_peer_origin = request.is_for_peer && block.has_earlier_origin();
   if ((is_found || (has_peer_origin && payload.empty())) && request.is_for_substitute) {
@@ -390,7 +393,7 @@ void Repairer::follow_earlier_origin(Replica& replica, Repair& repair, const Blo
       repair.acknowledged_origin->cutover_epoch <= origin.cutover_epoch)
     return;
   repair.acknowledged_origin = origin;
-  for (auto& [node_id, request] : repair.requests) {
+  for (auto& [holder, request] : repair.requests) {
     if (!request.is_for_peer) request = {.link = request.link};
   }
 }
@@ -447,7 +450,7 @@ bool Repairer::awaits_holder(const Replica& replica, const Repair& repair) {
   if (!locate_holders(replica.get_id(), repair)) return true;
   const std::span<const pb::Member> running_holders = locator_.get_holders(replica.get_id());
   return std::ranges::any_of(list_other_holders(replica, repair), [&](const pb::Member* holder) {
-    const auto found = repair.requests.find(NodeId(holder->node_id()));
+    const auto found = repair.requests.find({NodeId(holder->node_id()), false});
     if (found == repair.requests.end()) return true;
     return !found->second.is_answered &&
            (!found->second.link->is_failing() ||
@@ -470,7 +473,8 @@ void Repairer::release_earlier_pairs(Replica& replica, Repair& repair) {
   const std::uint64_t offset = repair.range.offset;
   if (!repair.exhausted_origin ||
       repair.exhausted_origin != find_block_origin(store_, id, offset) ||
-      !repair.exact_block.empty() || !repair.inexact_block.empty() || !repair.is_missing_on_peer ||
+      !repair.exact_block.empty() || !repair.inexact_block.empty() ||
+      !(repair.is_missing_on_peer || replicas_.get_trust().is_peer_lost(replica)) ||
       awaits_holder(replica, repair)) {
     return;
   }
@@ -489,7 +493,7 @@ void Repairer::report_loss(PairId id, const Repair& repair) {
 bool Repairer::check_last_copy_timeout(PairId id, const Repair& repair) {
   if (runtime_.get_time() - repair.started_at < kLastCopyTimeout) return false;
   const auto has_answered = [&](NodeId node_id) {
-    const auto found = repair.requests.find(node_id);
+    const auto found = repair.requests.find({node_id, false});
     return found != repair.requests.end() && found->second.is_answered &&
            !found->second.link->is_failing();
   };

@@ -58,7 +58,10 @@ class Repairer {
  private:
   using BlockAddress = std::pair<PairId, std::uint64_t>;
 
-  // The latest request to one node. A repetition keeps its id, so a slow reply still counts.
+  // A node, and whether it is asked as the peer. The peer's node may also have a retained image.
+  using HolderKey = std::pair<NodeId, bool>;
+
+  // The latest request to one holder. A repetition keeps its id, so a slow reply still counts.
   struct Request {
     std::shared_ptr<PeerChannel> link;
     std::uint64_t id = 0;
@@ -110,7 +113,7 @@ class Repairer {
     // Of the last acknowledged content, if the marked one is a lost, unacknowledged write.
     std::optional<BlockOrigin> acknowledged_origin;
     Time started_at;
-    std::map<NodeId, Request> requests;
+    std::map<HolderKey, Request> requests;
     std::vector<Completion> completions;
     SubstituteHandler on_substitute;
     CallbackScope scope;
@@ -126,7 +129,8 @@ class Repairer {
   Replica* find_replica(const BlockAddress& address, const Repair& repair);
   void send_requests();
   Progress request_from_holders(Replica& replica, Repair& repair);
-  Progress request_block(Replica& replica, Repair& repair, const pb::Member& holder);
+  Progress request_block(Replica& replica, Repair& repair, const pb::Member& holder,
+                         bool is_for_peer);
   void follow_earlier_origin(Replica& replica, Repair& repair, const BlockOrigin& origin,
                              bool is_exact);
   void adopt_peer_origin(Replica& replica, std::uint64_t offset, const BlockOrigin& origin);

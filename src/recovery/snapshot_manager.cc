@@ -21,6 +21,13 @@ constexpr Duration kMaxFetchSpaceWait = std::chrono::minutes(30);
 constexpr Duration kFetchSpacePollInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxFetchRetryDoublings = 20;
 
+// A member keeps no deleted snapshot for an absent peer, because its own writes need the space.
+bool may_hold_reverted_block(ReplicaTable& replicas, const Replica& replica) {
+  return (!replica.is_member() || replica.has_inherited_marks()) &&
+         std::ranges::any_of(replicas.list_former_replicas(replica.get_id()),
+                             &Replica::may_hold_reverted_block);
+}
+
 }  // namespace
 
 SnapshotManager::SnapshotManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
@@ -51,7 +58,7 @@ void SnapshotManager::apply_plan(const pb::SnapshotPlan& plan) {
   };
   std::set<SnapshotId> deferred_ids;
   for (const std::uint64_t snapshot_id : plan.deleted_snapshot_ids()) {
-    if (replica->may_hold_reverted_block()) {
+    if (may_hold_reverted_block(replicas_, *replica)) {
       deferred_ids.emplace(snapshot_id);
     } else {
       delete_snapshot(SnapshotId(snapshot_id));
@@ -166,7 +173,7 @@ void SnapshotManager::update_replica(PairId id) {
   for (const pb::Member& holder : list_holders(id, goal)) holder_ids.emplace_back(holder.node_id());
   Replica* replica = replicas_.find_replica(id);
   if (!goal.deferred_deletion_ids.empty() && replica != nullptr &&
-      !replica->may_hold_reverted_block()) {
+      !may_hold_reverted_block(replicas_, *replica)) {
     for (const SnapshotId snapshot_id : std::exchange(goal.deferred_deletion_ids, {})) {
       replica->get_planned_snapshots().erase(snapshot_id);
       context_.index.delete_snapshot({id, snapshot_id});
@@ -202,7 +209,11 @@ std::vector<pb::Member> SnapshotManager::list_holders(PairId id, const Goal& goa
   if (replica == nullptr || !replicas_.get_trust().is_trusted(*replica) || replica->is_undersized())
     return {};
   std::vector<pb::Member> holders{replica->get_peer()};
-  std::ranges::copy(replica->get_former_members(), std::back_inserter(holders));
+  // The images on a member's node have no snapshots of their own.
+  std::ranges::copy_if(replica->get_former_members(), std::back_inserter(holders),
+                       [&](const pb::Member& holder) {
+                         return !names_member(replica->get_config(), NodeId(holder.node_id()));
+                       });
   return holders;
 }
 

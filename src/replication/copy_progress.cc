@@ -16,6 +16,15 @@ bool is_history_continued(const Replica& candidate, const pb::BeginCopy& begin) 
 
 }  // namespace
 
+// The peer of any other copy's source is present, and about to commit its writes.
+CopySourceFacts describe_copy_source(NodeId source_id, const pb::BeginCopy& begin) {
+  return {.node_id = source_id,
+          .committed_sequence = Sequence(begin.committed_sequence()),
+          .has_uncommitted_writes =
+              begin.has_remirror() && begin.last_sequence() > begin.committed_sequence(),
+          .is_peer_lost = begin.remirror().is_peer_lost()};
+}
+
 pb::CopyProgress derive_former_progress(const Replica& former_member) {
   const pb::ReplicaRecord& record = former_member.get_record();
   if (record.is_partial() && record.has_kept_blocks() && !record.is_suspect() &&

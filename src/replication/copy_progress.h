@@ -7,6 +7,8 @@
 
 namespace bulkhead {
 
+CopySourceFacts describe_copy_source(NodeId source_id, const pb::BeginCopy& begin);
+
 // The rules that decide which of a copy's data can be reused ("Watermarks" in docs/copies.md).
 
 // What a released former member holds, as a copy.

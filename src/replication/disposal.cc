@@ -43,18 +43,26 @@ Disposal compare_writes(const DisposalFacts& facts, const ReplicaPosition& membe
   return needed_sequence <= shared_sequence ? Disposal::kDelete : Disposal::kKeepLaterWrites;
 }
 
+// A copy has read all that it changed on its target, and has marked what it could not. So an audit
+// can find no block that the target's image has and the target lacks.
+bool may_lack_blocks(const DisposalFacts& facts, const MemberReport& member) {
+  return (facts.has_replaced_blocks && !member.is_whole) ||
+         (member.has_missing_blocks && !(facts.is_beside_member && member.is_only_auditing));
+}
+
 Disposal check_member(const DisposalFacts& facts, const std::optional<MemberReport>& member) {
   if (!member) return Disposal::kKeepUnconfirmed;
   if (facts.is_unused_copy) {
     if (member->position.history.get_id() != facts.position.history.get_id())
       return Disposal::kKeepOtherHistory;
-    if (member->has_missing_blocks) return Disposal::kKeepMissingBlocks;
+    if (may_lack_blocks(facts, *member)) return Disposal::kKeepMissingBlocks;
   } else if (!facts.is_partial && facts.position.last_sequence > 0) {
     const Disposal disposal = compare_writes(facts, member->position);
     // An unusable member is about to be replaced, so its history is not the pair's.
     if (disposal != Disposal::kDelete && member->is_usable) return disposal;
-    if (member->has_missing_blocks || facts.is_retained) return Disposal::kKeepMissingBlocks;
-  } else if ((!facts.is_partial || facts.has_kept_blocks) && member->has_missing_blocks) {
+    if (may_lack_blocks(facts, *member) || facts.is_retained) return Disposal::kKeepMissingBlocks;
+  } else if ((!facts.is_partial || facts.has_kept_blocks || facts.has_replaced_blocks) &&
+             may_lack_blocks(facts, *member)) {
     // Its zeros are the acknowledged content of a block whose first write was lost unacknowledged.
     return Disposal::kKeepMissingBlocks;
   }
@@ -66,14 +74,23 @@ Disposal check_member(const DisposalFacts& facts, const std::optional<MemberRepo
 }
 
 // The source's peer may be gone, and this node the only one that can take its place. If that peer
-// lacks blocks, however, the source would be left with their only copy.
+// lacks blocks, however, the source would be left with their only copy. No member knows all of its
+// bad blocks, so the peer may lack any block that an uncommitted write replaces.
+bool is_needed_by_peer(const DisposalFacts& facts, const std::optional<MemberReport>& peer) {
+  if (peer && peer->is_usable && check_member(facts, peer) == Disposal::kKeepMissingBlocks)
+    return true;
+  const bool may_lack_block = (!peer && facts.may_hold_missing_blocks) ||
+                              (facts.source.has_uncommitted_writes && facts.can_supply_blocks);
+  if (facts.is_short_of_space) return may_lack_block && !facts.source.is_peer_lost;
+  return may_lack_block ||
+         !std::ranges::includes(peer.value_or(MemberReport()).cut_ids, facts.cut_ids);
+}
+
 Disposal check_copy(const DisposalFacts& facts, const std::optional<MemberReport>& source,
                     const std::optional<MemberReport>& peer) {
-  const bool is_needed_by_peer =
-      peer ? peer->is_usable && check_member(facts, peer) == Disposal::kKeepMissingBlocks
-           : facts.may_hold_missing_blocks;
-  return std::max(check_member(facts, source),
-                  is_needed_by_peer ? Disposal::kKeepMissingBlocks : Disposal::kDelete);
+  return std::max(check_member(facts, source), is_needed_by_peer(facts, peer)
+                                                   ? Disposal::kKeepMissingBlocks
+                                                   : Disposal::kDelete);
 }
 
 Disposal decide_former_member(const DisposalFacts& facts) {
@@ -99,31 +116,22 @@ Disposal decide_disposal(const DisposalFacts& facts) {
   if (facts.kind == Kind::kFormerMember) return decide_former_member(facts);
   // A complete candidate may be a member already, without having heard of it.
   const bool is_evictable = facts.kind == Kind::kIncompleteCandidate && !facts.is_unused_copy &&
-                            !facts.has_needed_snapshots && !facts.has_kept_blocks &&
-                            facts.cause == Cause::kEviction;
+                            !facts.holds_image_snapshots && facts.cause == Cause::kEviction;
   return is_evictable || facts.cause == Cause::kTombstone ? Disposal::kDelete
                                                           : Disposal::kKeepInUse;
 }
 
-Reuse decide_reuse(DisposalFacts facts, bool has_source_bad_blocks) {
-  const bool is_from_primary = facts.cause == Cause::kCopyFromPrimary;
-  std::optional<MemberReport>& source = is_from_primary ? facts.primary : facts.mirror;
-  if (!source || !source->is_usable || facts.is_retained) return Reuse::kRefuse;
+// An image cannot be promoted, so a move retains one only to spare itself the wait for snapshots.
+std::optional<Disposal> decide_retention(DisposalFacts facts, bool is_remirror) {
+  std::optional<MemberReport>& source =
+      facts.cause == Cause::kCopyFromPrimary ? facts.primary : facts.mirror;
   facts.cut_ids.clear();
-  source->has_missing_blocks = false;
+  if (!source || !source->is_usable || facts.is_retained ||
+      (!is_remirror && decide_disposal(facts) != Disposal::kDelete)) {
+    return std::nullopt;
+  }
   const Disposal disposal = check_member(facts, source);
-  if (disposal >= Disposal::kKeepLaterWrites) return Reuse::kSetAside;
-  if (disposal != Disposal::kDelete) return Reuse::kRefuse;
-  // No rule can tell which of its blocks are right, but an operator may.
-  const bool has_undecided_blocks = !facts.is_partial && !facts.can_supply_blocks;
-  return has_source_bad_blocks && has_undecided_blocks ? Reuse::kSetAside : Reuse::kContinue;
-}
-
-bool do_members_hold_snapshots(const DisposalFacts& facts) {
-  const auto holds_all = [&](const std::optional<MemberReport>& member) {
-    return member && std::ranges::includes(member->cut_ids, facts.cut_ids);
-  };
-  return facts.cut_ids.empty() || (holds_all(facts.primary) && holds_all(facts.mirror));
+  return disposal != Disposal::kKeepUnconfirmed ? std::optional(disposal) : std::nullopt;
 }
 
 }  // namespace bulkhead

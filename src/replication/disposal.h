@@ -12,7 +12,17 @@ struct MemberReport {
   ReplicaPosition position;
   bool is_usable = false;
   bool has_missing_blocks = false;
+  bool is_only_auditing = false;       // It has no mark from an earlier pair.
+  bool is_whole = false;               // It is paired, and has no mark at all.
   std::vector<std::uint64_t> cut_ids;  // Of its whole snapshots that need no block, sorted.
+};
+
+// What the source of a copy has stated at its start.
+struct CopySourceFacts {
+  NodeId node_id;
+  Sequence committed_sequence;
+  bool has_uncommitted_writes = false;  // They may replace blocks that its peer has lost.
+  bool is_peer_lost = false;
 };
 
 // All that decides whether one replica may be deleted.
@@ -34,8 +44,10 @@ struct DisposalFacts {
   bool is_partial = false;
   // It was completed for a cutover that did not commit, so it has no write of its own.
   bool is_unused_copy = false;
-  // A re-mirror has begun on it, and has left the blocks that a member may lack. See KeptBlocks.
-  bool has_kept_blocks = false;
+  bool has_kept_blocks = false;      // See KeptBlocks.
+  bool has_replaced_blocks = false;  // See ReplicaRecord.
+  // It is a retained image, and its node is a member.
+  bool is_beside_member = false;
   bool can_supply_blocks = false;
   std::uint64_t logged_writer_number = 0;
   // It knows that no write after its committed sequence was acknowledged.
@@ -44,10 +56,13 @@ struct DisposalFacts {
   bool is_retained = false;
   // The pair has had bad blocks, so a silent member, which may yet return, may still lack them.
   bool may_hold_missing_blocks = false;
-  bool has_needed_snapshots = false;   // Of a candidate.
+  bool holds_image_snapshots = false;  // See Replica.
   std::vector<std::uint64_t> cut_ids;  // Of its whole snapshots, sorted.
   std::optional<MemberReport> primary;
   std::optional<MemberReport> mirror;
+  // The rest is for the two causes that are copies.
+  CopySourceFacts source;
+  bool is_short_of_space = false;  // The copy would have to wait if the data were kept.
 };
 
 // Of two reasons to keep a former member, the later one in this list is reported.
@@ -60,18 +75,10 @@ enum class Disposal {
   kKeepOtherHistory,
 };
 
-// How a re-mirror may begin on a former member that decide_disposal() keeps.
-enum class Reuse {
-  kRefuse,
-  kContinue,  // The source has its writes. It keeps the blocks that the source cannot read.
-  kSetAside,  // Only after its data has been cloned.
-};
-
-// The only code that permits deleting a replica ("Former members" in docs/replication.md).
+// The only code that permits deleting a replica or a retained image (docs/former-members.md).
 Disposal decide_disposal(const DisposalFacts& facts);
-// `facts.cause` names the source.
-Reuse decide_reuse(DisposalFacts facts, bool has_source_bad_blocks);
-// Whether both members have reported each snapshot of the former member.
-bool do_members_hold_snapshots(const DisposalFacts& facts);
+// Whether a copy may begin on a former member that decide_disposal() keeps, once an image of it is
+// retained. If so, returns how the source's data alone compares with it.
+std::optional<Disposal> decide_retention(DisposalFacts facts, bool is_remirror);
 
 }  // namespace bulkhead

@@ -27,23 +27,16 @@ FormerMemberPoller::FormerMemberPoller(Runtime& runtime, ReplicaTable& replicas,
       self_(std::move(self)),
       query_config_(std::move(query_config)) {}
 
-const pb::VolumeConfig* FormerMemberPoller::find_polled_config(PairId id) const {
-  const Replica* replica = replicas_.find_replica(id);
-  if (replica != nullptr && replica->is_former_member()) return &replica->get_config();
-  const SetAsideCopies::Copy* copy = replicas_.get_set_aside_copies().find_copy(id);
-  if (copy == nullptr || names_member(copy->latest_config, replicas_.get_node_id())) return nullptr;
-  return &copy->latest_config;
-}
-
 void FormerMemberPoller::update_replica(PairId id) {
-  const pb::VolumeConfig* config = find_polled_config(id);
-  if (config == nullptr) {
+  std::vector<std::pair<PairId, Epoch>> polled;
+  for (const Replica* former : replicas_.list_former_replicas(id))
+    polled.emplace_back(former->get_store_id(), former->get_epoch());
+  if (polled.empty()) {
     polls_.erase(id);
     return;
   }
   Poll& poll = polls_.try_emplace(id, runtime_).first->second;
-  const Epoch epoch(config->epoch());
-  if (std::exchange(poll.epoch, epoch) != epoch) restart_poll(id, poll);
+  if (std::exchange(poll.polled, polled) != polled) restart_poll(id, poll);
 }
 
 void FormerMemberPoller::handle_link_change(const PeerLink& link) {
@@ -60,39 +53,44 @@ void FormerMemberPoller::restart_poll(PairId id, Poll& poll) {
 }
 
 // A member refuses a sync with any node but its peer, and its refusal describes its replica.
-void FormerMemberPoller::send_requests(PairId id, Poll& poll) {
-  const pb::VolumeConfig* config = find_polled_config(id);
-  if (config == nullptr) return;
-  const Replica* replica = replicas_.find_replica(id);
-  const bool is_former_member = replica != nullptr && replica->is_former_member();
-  pb::PeerMessage message = make_peer_message(id, 0);
-  pb::SyncState& request = *message.mutable_sync_request();
-  if (is_former_member) {
-    request = describe_replica_with_history(*replica);
-    // The sequence numbers of a copy that never was in a pair are no evidence against the members.
-    if (replica->get_record().is_partial() || replica->get_record().is_unused_copy())
-      request.clear_committed_sequence();
-  } else {
-    *request.mutable_config() = *config;
-  }
+pb::PeerMessage FormerMemberPoller::make_request(const Replica& former) const {
+  pb::PeerMessage message = make_peer_message(former.get_id(), former.get_store_id());
+  pb::SyncState& request = *message.mutable_sync_request() = describe_replica_with_history(former);
   *request.mutable_former_member() = self_;
-  poll.links = {links_.acquire_link(config->primary()), links_.acquire_link(config->mirror())};
+  // The sequence numbers of a copy that never was in a pair are no evidence against the members.
+  // An imported image has none that is known to be committed.
+  const pb::ReplicaRecord& record = former.get_record();
+  if (record.is_partial() || record.is_unused_copy() || record.has_kept_blocks())
+    request.clear_committed_sequence();
+  if (names_member(former.get_config(), replicas_.get_node_id())) {
+    request.clear_config();
+    request.set_image_epoch(former.get_epoch());
+  }
+  return message;
+}
+
+void FormerMemberPoller::send_requests(PairId id, Poll& poll) {
+  const std::vector<Replica*> formers = replicas_.list_former_replicas(id);
+  if (formers.empty()) return;
+  const pb::VolumeConfig& config = formers.front()->get_config();
+  poll.links = {links_.acquire_link(config.primary()), links_.acquire_link(config.mirror())};
   for (const auto& link : poll.links) {
     if (!link->is_connected()) continue;
-    link->send(message);
+    for (const Replica* former : formers) link->send(make_request(*former));
     link->expect_reply();
   }
   // The controller tells only members of a tombstone, or of the successors of lost members.
   if (poll.interval >= kRepairPollInterval) {
     query_config_(id);
-    if (is_former_member && !std::exchange(poll.is_logged, true)) {
+    if (!std::exchange(poll.is_logged, true)) {
       spdlog::warn(
           "volume {}: keeping this former member; `bulkhead volume explain` gives the reason",
           format_volume_id(id));
     }
   }
-  const bool has_missing_blocks =
-      is_former_member && replica->decide_release() == Disposal::kKeepMissingBlocks;
+  const bool has_missing_blocks = std::ranges::any_of(formers, [](const Replica* former) {
+    return former->decide_release() == Disposal::kKeepMissingBlocks;
+  });
   poll.timer.start(poll.interval, [this, id, &poll] { send_requests(id, poll); });
   poll.interval =
       std::min(2 * poll.interval, has_missing_blocks ? kRepairPollInterval : kMaxPollInterval);

@@ -8,8 +8,8 @@
 
 namespace bulkhead {
 
-// Asks the members what they hold, for each former member on this node, until it is deleted.
-// That also tells them where to ask for a bad block, so a copy that is set aside does the same.
+// Asks the members what they hold, for each former member and retained image on this node, until it
+// is deleted. That also tells them where to ask for a bad block. This node may be one of them.
 class FormerMemberPoller {
  public:
   // `query_config` asks the controller for a volume's present config.
@@ -23,15 +23,14 @@ class FormerMemberPoller {
   struct Poll {
     explicit Poll(Runtime& runtime) : timer(runtime) {}
 
-    Epoch epoch;
+    std::vector<std::pair<PairId, Epoch>> polled;  // The store ids and their epochs.
     std::array<std::shared_ptr<PeerLink>, 2> links;
     Duration interval{};
     bool is_logged = false;
     Timer timer;
   };
 
-  // Null unless this node has a former member, or is no member and has a copy that is set aside.
-  [[nodiscard]] const pb::VolumeConfig* find_polled_config(PairId id) const;
+  [[nodiscard]] pb::PeerMessage make_request(const Replica& former) const;
   void restart_poll(PairId id, Poll& poll);
   void send_requests(PairId id, Poll& poll);
 

@@ -173,13 +173,13 @@ void PairManager::handle_message(NodeId sender, const pb::PeerMessage& message,
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kPeer);
   }
   if (message.has_sync_reply()) {
-    replicas_.record_set_aside_release(PairId(message.volume_id()), sender,
-                                       peer.is_paired() && !peer.has_markers());
+    // The exchange id of a poll is the store id of the replica that asks.
+    for (Replica* former : replicas_.list_former_replicas(PairId(message.volume_id()))) {
+      if (former->get_store_id() == message.exchange_id())
+        return handle_member_report(*former, sender, peer);
+    }
   }
   Replica* replica = replicas_.find_replica(PairId(message.volume_id()));
-  if (replica != nullptr && replica->is_former_member() && message.has_sync_reply()) {
-    return handle_member_report(*replica, sender, peer);
-  }
   if (replica != nullptr && replica->is_member() && peer.has_former_member()) {
     handle_former_member(*replica, peer);
   }
@@ -204,7 +204,7 @@ void PairManager::refuse_sync(NodeId sender, const pb::PeerMessage& request, con
   state.set_can_pair(false);
   state.set_is_paired(false);
   if (!request.sync_request().has_former_member()) return send_reply(sender, relay, reply);
-  // A poll has no pairing id, so this pairs nobody. See ReplicaTable::release_set_aside_blocks().
+  // A poll has no pairing id, so this pairs nobody. See MemberReport::is_whole.
   state.set_is_paired(replica != nullptr && replica->is_paired() &&
                       replica->get_bad_block_count() == 0);
   const std::vector<std::uint64_t> cut_ids = replicas_.get_snapshots().list_covered_cut_ids(
@@ -226,7 +226,7 @@ void PairManager::select_relay(Replica& replica, std::shared_ptr<PeerChannel> re
 }
 
 void PairManager::handle_former_member(Replica& replica, const pb::SyncState& former) {
-  if (former.config().epoch() != replica.get_epoch()) return;
+  if (std::max(former.config().epoch(), former.image_epoch()) != replica.get_epoch()) return;
   replicas_.add_former_member(replica, former.former_member());
   const ReplicaPosition position = read_position(former);
   if (replica.get_position().lacks_writes_of_ancestor(position, former.writer_number())) {

@@ -29,7 +29,8 @@ bool names_member(const pb::VolumeConfig& config, NodeId node_id) {
 }
 
 Epoch get_member_epoch(const pb::ReplicaRecord& record, bool is_member) {
-  if (is_member && !record.is_stale()) return Epoch(record.config().epoch());
+  if (is_member && !record.is_stale() && !record.is_retained_image())
+    return Epoch(record.config().epoch());
   return Epoch(std::max(record.member_epoch(), record.cutover_epoch() + 1));
 }
 
@@ -44,6 +45,7 @@ Replica::Replica(NodeId node_id, std::uint64_t instance, pb::ReplicaRecord recor
       unpaired_at_(now) {}
 
 ReplicaRole Replica::derive_role() const {
+  if (is_image()) return ReplicaRole::kFormerMember;
   if (record_.is_candidate()) return ReplicaRole::kCandidate;
   if (get_config().primary().node_id() == node_id_) return ReplicaRole::kPrimary;
   if (get_config().mirror().node_id() == node_id_) return ReplicaRole::kMirror;
@@ -79,12 +81,14 @@ DisposalFacts Replica::collect_disposal_facts(DisposalFacts::Cause cause) const 
           .is_partial = record_.is_partial(),
           .is_unused_copy = record_.is_unused_copy(),
           .has_kept_blocks = record_.has_kept_blocks(),
+          .has_replaced_blocks = record_.has_replaced_blocks(),
+          .is_beside_member = is_image() && names_member(get_config(), node_id_),
           .can_supply_blocks = can_supply_blocks(),
           .logged_writer_number = record_.logged_writer_number(),
           .is_commit_exact = has_last_paired_as_primary_,
           .is_retained = get_config().retained_node_id() == node_id_,
           .may_hold_missing_blocks = record_.may_hold_missing_blocks(),
-          .has_needed_snapshots = has_needed_snapshots(),
+          .holds_image_snapshots = holds_image_snapshots(),
           .cut_ids = cut_ids_,
           .primary = find_report(get_config().primary()),
           .mirror = find_report(get_config().mirror())};
@@ -105,14 +109,13 @@ bool Replica::may_have_reverted_after(Sequence sequence) const {
 }
 
 bool Replica::may_hold_reverted_block() const {
-  if (!is_former_member()) return role_ == ReplicaRole::kCandidate && record_.has_kept_blocks();
   const DisposalFacts facts = collect_disposal_facts(DisposalFacts::Cause::kRelease);
   return !facts.primary || facts.primary->has_missing_blocks || !facts.mirror ||
          facts.mirror->has_missing_blocks;
 }
 
 bool Replica::is_kept_copy() const {
-  if (role_ == ReplicaRole::kCandidate) return has_needed_snapshots() || record_.has_kept_blocks();
+  if (role_ == ReplicaRole::kCandidate) return false;
   if (record_.is_partial())
     return is_former_member() && (!cut_ids_.empty() || record_.has_kept_blocks());
   return is_former_member() || is_awaiting_witness() || get_integrity() > Integrity::kPresumed;
@@ -175,7 +178,6 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
       (is_member() || is_named)) {
     record_.clear_copy_progress();
     record_.clear_kept_blocks();
-    record_.clear_has_needed_snapshots();
   }
   *record_.mutable_config() = config;
   role_ = derive_role();
@@ -210,8 +212,6 @@ void Replica::promote_candidate(const pb::VolumeConfig& config) {
   record_.clear_is_cached();
   record_.clear_copy_progress();
   record_.clear_is_unused_copy();
-  record_.clear_has_needed_snapshots();
-  record_.clear_kept_blocks();
 }
 
 void Replica::finish_rebuild() {
@@ -219,33 +219,13 @@ void Replica::finish_rebuild() {
   record_.clear_is_stale();
   record_.clear_is_partial();
   record_.clear_copy_progress();
-  record_.clear_has_needed_snapshots();
 }
 
-void Replica::keep_candidate() {
-  BULKHEAD_CHECK(is_needed_candidate(), "pair {:016x}", id_);
-  // An unfinished copy has left its head a mixture of two times.
-  if (!record_.is_unused_copy()) {
-    record_.set_is_partial(true);
-    record_.set_is_stale(true);
-  }
-  if (!record_.is_unused_copy() && !record_.has_kept_blocks()) {
-    set_history({});
-    record_.clear_copy_progress();
-  }
-  record_.clear_has_needed_snapshots();
+void Replica::keep_unused_copy() {
+  BULKHEAD_CHECK(record_.is_candidate() && record_.is_unused_copy(), "pair {:016x}", id_);
   record_.set_is_candidate(false);
   record_.set_is_standby(false);
   role_ = derive_role();
-}
-
-void Replica::follow_source(NodeId source_id, const PairHistory& history) {
-  const auto descent = history.find_descent(get_history());
-  if (!descent || record_.is_suspect()) return record_.clear_kept_blocks();
-  pb::KeptBlocks& blocks = *record_.mutable_kept_blocks();
-  if (blocks.source_node_id() != source_id) blocks.clear_source_node_id();
-  if (descent->shared_sequence && *descent->shared_sequence < blocks.shared_sequence())
-    blocks.set_shared_sequence(*descent->shared_sequence);
 }
 
 // An operator has declared that this replica's data is the volume's.
@@ -253,7 +233,6 @@ void Replica::promote_kept_copy(const pb::VolumeConfig& config) {
   set_history(PairHistory::create_promoted(config.history_id(), node_id_, stored_.last_sequence));
   record_.clear_copy_progress();
   record_.clear_is_unused_copy();
-  record_.clear_kept_blocks();
   record_.clear_is_stale();
   record_.clear_is_suspect();
   record_.clear_is_unverified();

@@ -75,14 +75,17 @@ struct ReplicaLoad {
   WriteLimit write_limit;
 };
 
-// One pair's copy on one node. Transitions that must be saved or announced are private, and
-// ReplicaTable makes them. Every transition aborts unless its precondition holds.
+// One pair's copy on one node, or a retained image of one. Transitions that must be saved or
+// announced are private, and ReplicaTable makes them. Every transition aborts unless its
+// precondition holds.
 class Replica {
  public:
   Replica(NodeId node_id, std::uint64_t instance, pb::ReplicaRecord record,
           const StoredReplica& stored, Time now);
 
   [[nodiscard]] PairId get_id() const { return id_; }
+  // The same, except for a retained image.
+  [[nodiscard]] PairId get_store_id() const { return store_id_; }
   // Distinguishes this replica from an earlier or later one of the same pair.
   [[nodiscard]] std::uint64_t get_instance() const { return instance_; }
   // Ends when the replica is deleted.
@@ -103,6 +106,8 @@ class Replica {
   [[nodiscard]] bool is_primary() const { return role_ == ReplicaRole::kPrimary; }
   [[nodiscard]] bool is_member() const { return is_primary() || role_ == ReplicaRole::kMirror; }
   [[nodiscard]] bool is_former_member() const { return role_ == ReplicaRole::kFormerMember; }
+  // A retained image is a former member too.
+  [[nodiscard]] bool is_image() const { return record_.is_retained_image(); }
   [[nodiscard]] bool is_sealed() const { return record_.sealed_epoch() == get_epoch(); }
   [[nodiscard]] bool is_intact() const { return is_member() && !record_.is_stale(); }
 
@@ -127,7 +132,8 @@ class Replica {
   }
 
   // Former members.
-  // On a member: those that have asked in this epoch what it holds.
+  // On a member: the nodes that have asked in this epoch what it holds. Its own node and its peer
+  // do so if they have a retained image.
   [[nodiscard]] const std::vector<pb::Member>& get_former_members() const {
     return former_members_;
   }
@@ -155,10 +161,10 @@ class Replica {
   [[nodiscard]] bool is_incomplete_candidate() const {
     return record_.is_candidate() && record_.completed_epoch() == 0;
   }
-  // Such a candidate is never deleted. When its copy ends, it is a former member again.
+  // Such a candidate is never evicted.
   [[nodiscard]] bool is_needed_candidate() const {
     return role_ == ReplicaRole::kCandidate &&
-           (record_.is_unused_copy() || has_needed_snapshots() || record_.has_kept_blocks());
+           (record_.is_unused_copy() || holds_image_snapshots());
   }
   [[nodiscard]] bool is_reserved_standby() const {
     return record_.is_standby() &&
@@ -170,8 +176,11 @@ class Replica {
   [[nodiscard]] bool is_cached() const {
     return role_ == ReplicaRole::kCandidate && record_.is_cached();
   }
-  [[nodiscard]] bool has_needed_snapshots() const {
-    return record_.has_needed_snapshots() && !cut_ids_.empty();
+  // A copy does not change snapshots, so they stay with the replica. Until that is a member, they
+  // belong to its images, and are kept until both members hold them.
+  [[nodiscard]] bool holds_image_snapshots() const {
+    return are_snapshots_unreleased_ && (is_copy_target() || record_.is_partial()) &&
+           !is_cached() && !record_.is_standby();
   }
   [[nodiscard]] Watermarks get_watermarks() const {
     return Watermarks(record_.copy_progress().watermarks());
@@ -291,6 +300,7 @@ class Replica {
 
  private:
   friend class ReplicaTable;
+  friend class RetainedImages;
   friend class TrustTracker;
 
   // What lasts from one sync until the pair breaks.
@@ -314,9 +324,7 @@ class Replica {
   void adopt_cutover(Epoch sealed_epoch);
   void promote_candidate(const pb::VolumeConfig& config);
   void finish_rebuild();
-  void keep_candidate();
-  // Narrows its KeptBlocks to what holds for a copy from `source_id`, which has `history`.
-  void follow_source(NodeId source_id, const PairHistory& history);
+  void keep_unused_copy();
   void promote_kept_copy(const pb::VolumeConfig& config);
   // Records that the replica has every acknowledged write. Returns whether the record has changed.
   bool verify();
@@ -332,6 +340,7 @@ class Replica {
 
   NodeId node_id_;
   PairId id_;
+  PairId store_id_ = id_;
   std::uint64_t instance_;
   pb::ReplicaRecord record_;
   const StoredReplica& stored_;
@@ -342,6 +351,8 @@ class Replica {
   bool has_controller_config_ = false;
   bool has_proof_ = true;
   bool is_witness_waived_ = false;
+  bool are_snapshots_unreleased_ = false;  // For one of its images.
+  bool has_unmatched_writes_ = false;      // By the last report, even if that is forgotten.
   std::vector<pb::Member> former_members_;
   std::map<NodeId, MemberReport> member_reports_;
   std::vector<std::uint64_t> cut_ids_;  // See DisposalFacts.

@@ -41,18 +41,26 @@ std::string encode_record(const pb::ReplicaRecord& record, std::uint64_t stored_
   return bytes;
 }
 
+pb::ReplicaRecord make_partial_record(const pb::ReplicaRecord& record) {
+  pb::ReplicaRecord partial;
+  *partial.mutable_config() = record.config();
+  *partial.mutable_history() = record.history();
+  partial.set_cutover_epoch(record.cutover_epoch());
+  partial.set_is_stale(true);
+  partial.set_is_partial(true);
+  return partial;
+}
+
 bool is_disposable_replica(const std::string& encoded_record) {
   pb::ReplicaRecord record;
   if (!record.ParseFromString(encoded_record) || !record.is_candidate() ||
-      record.completed_epoch() != 0) {
+      record.completed_epoch() != 0 || record.has_kept_blocks() || record.has_needed_snapshots()) {
     return false;
   }
   DisposalFacts facts;
   facts.kind = DisposalFacts::Kind::kIncompleteCandidate;
   facts.cause = DisposalFacts::Cause::kEviction;
   facts.is_unused_copy = record.is_unused_copy();
-  facts.has_kept_blocks = record.has_kept_blocks();
-  facts.has_needed_snapshots = record.has_needed_snapshots();
   return decide_disposal(facts) == Disposal::kDelete;
 }
 
@@ -60,7 +68,7 @@ std::optional<PairId> find_stored_pair_id(PairId store_id, const std::string& en
   pb::ReplicaRecord record;
   if (!record.ParseFromString(encoded_record)) return store_id;
   if (record.is_staged_origin()) return std::nullopt;
-  return record.is_set_aside() ? PairId(record.config().volume_id()) : store_id;
+  return record.is_retained_image() ? PairId(record.config().volume_id()) : store_id;
 }
 
 }  // namespace bulkhead

@@ -24,6 +24,9 @@ Status check_config_size(const pb::VolumeConfig& config);
 // exceeds the store's limit, which could otherwise overflow the manifest.
 std::string encode_record(const pb::ReplicaRecord& record, std::uint64_t stored_size = 0);
 
+// For an image of data from several times, which descends from the history of `record`.
+pb::ReplicaRecord make_partial_record(const pb::ReplicaRecord& record);
+
 // Whether the encoded record is of a cached copy, a standby or an unfinished copy, which its node
 // may evict at any time and no command can read.
 bool is_disposable_replica(const std::string& encoded_record);

@@ -42,13 +42,14 @@ Status ReplicaTable::load_replicas() {
   for (const PairId id : store_.list_replicas()) {
     pb::ReplicaRecord record;
     const bool is_parsed = record.ParseFromString(store_.find_replica(id)->metadata);
-    if (is_parsed && set_aside_copies_.load_replica(id, record)) {
-      notify_change(PairId(record.config().volume_id()));
-      continue;
-    }
-    if (!is_parsed || record.config().volume_id() != id) {
+    if (!is_parsed || (record.config().volume_id() != id && !record.is_retained_image())) {
       return make_error(StatusCode::kDataLoss, "the record of volume {} is malformed",
                         format_volume_id(id));
+    }
+    importer_.import_record(id, record);
+    if (record.is_retained_image()) {
+      images_.load_image(id, record);
+      continue;
     }
     if (record.is_staged_origin()) {
       snapshots_.load_pair(id, /*origin_cut_id=*/0);
@@ -59,7 +60,6 @@ Status ReplicaTable::load_replicas() {
     replica.durable_version_ = replica.get_config().version();
     replica.has_proof_ = false;
     replica.is_checked_ = is_bug_injected("skip_startup_check");
-    delete_unneeded_preserved_head(replica);
     recover_snapshot_record(replica);
     space_.resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
@@ -73,6 +73,7 @@ Status ReplicaTable::load_replicas() {
     }
   }
   if (damage) store_.clear_log_damage();
+  importer_.import_preserved_heads();
   return {};
 }
 
@@ -100,8 +101,7 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
   if (const Status status = check_config_size(config); !status.ok()) {
     return spdlog::error("ignoring a config: {}", get_message(status));
   }
-  if (config.is_deleted()) purge_set_aside_copies(id);
-  if (set_aside_copies_.update_config(config)) notify_change(id);
+  images_.apply_config(config);
   Replica* replica = find_replica(id);
   if (replica == nullptr) {
     if (source != ConfigSource::kController) return;
@@ -320,6 +320,13 @@ void ReplicaTable::prove_cutovers(Replica& replica, const PairHistory::WriterRep
   save_record(replica);
 }
 
+std::vector<Replica*> ReplicaTable::list_former_replicas(PairId id) {
+  std::vector<Replica*> replicas = images_.list_images(id);
+  if (Replica* replica = find_replica(id); replica != nullptr && replica->is_former_member())
+    replicas.insert(replicas.begin(), replica);
+  return replicas;
+}
+
 void ReplicaTable::add_former_member(Replica& replica, const pb::Member& former_member) {
   BULKHEAD_CHECK(replica.is_member(), "pair {:016x}", replica.get_id());
   auto& members = replica.former_members_;
@@ -337,11 +344,13 @@ void ReplicaTable::record_member_report(Replica& replica, NodeId member_id, Memb
   const Disposal previous = replica.decide_release();
   const bool was_snapshot_needed = replica.may_hold_reverted_block();
   replica.member_reports_.insert_or_assign(member_id, std::move(report));
+  images_.update_snapshots(replica.get_id());
   if (was_snapshot_needed && !replica.may_hold_reverted_block()) notify_change(replica.get_id());
   if (try_delete_replica(replica, Cause::kRelease)) return;
   const Disposal disposal = replica.decide_release();
+  replica.has_unmatched_writes_ = disposal >= Disposal::kKeepLaterWrites;
   if (disposal == previous) return;
-  if (disposal >= Disposal::kKeepLaterWrites) {
+  if (replica.has_unmatched_writes_) {
     spdlog::error(
         "volume {}: keeping this former member, which may hold writes that the members lack",
         format_volume_id(replica.get_id()));
@@ -357,8 +366,9 @@ void ReplicaTable::record_supplied_block(Replica& replica) {
 }
 
 void ReplicaTable::forget_member_report(PairId id, NodeId member_id) {
-  Replica* replica = find_replica(id);
-  if (replica != nullptr && replica->member_reports_.erase(member_id) != 0) notify_change(id);
+  for (Replica* replica : list_former_replicas(id)) {
+    if (replica->member_reports_.erase(member_id) != 0) notify_change(id);
+  }
 }
 
 Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::BeginCopy& begin) {
@@ -382,20 +392,16 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
       PairHistory(begin.history()).get_cutover_epoch() > held->get_record().cutover_epoch()) {
     evict_candidate(id);
   }
-  // A standby is not worth the last copy but one, and only a re-mirror spares kept blocks.
-  if (const Replica* held = find_replica(id);
-      held != nullptr && ((held->has_needed_snapshots() && is_standby) ||
-                          (held->get_record().has_kept_blocks() && !begin.has_remirror()))) {
-    evict_candidate(id);
-  }
   if (Replica* held = find_replica(id); held != nullptr && held->is_former_member() &&
                                         !is_standby &&
                                         names_member(held->get_config(), source_id)) {
     BULKHEAD_RETURN_IF_ERROR(prepare_former_member(*held, source_id, begin));
   }
   Replica* replica = find_replica(id);
+  // A standby may lose its snapshots for space.
   if (space_.find_missing_replica(id) != nullptr ||
-      (replica != nullptr && !replica->is_incomplete_candidate())) {
+      (replica != nullptr &&
+       (!replica->is_incomplete_candidate() || (is_standby && replica->holds_image_snapshots())))) {
     return make_error(StatusCode::kFailedPrecondition, "this node holds volume {}",
                       format_volume_id(PairId(config.volume_id())));
   }
@@ -407,15 +413,8 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
     replica = &index_replica(record);
     save_record(*replica);
   }
-  if (replica->get_record().has_kept_blocks())
-    replica->follow_source(source_id, PairHistory(begin.history()));
+  images_.record_source(id, source_id);
   BULKHEAD_RETURN_IF_ERROR(resume_candidate(*replica, begin));
-  // A preserved head that equals the head protects no block, but would pin every chunk that the
-  // source sends again. The copy takes a new one before it installs an uncommitted write.
-  if (store_.find_snapshot({id, kPreservedHeadId}) != nullptr &&
-      store_.count_unshared_rows(id, kPreservedHeadId) == 0) {
-    store_.delete_snapshot({id, kPreservedHeadId});
-  }
   BULKHEAD_RETURN_IF_ERROR(space_.fit_candidate(*replica, begin));
   return replica;
 }
@@ -503,7 +502,8 @@ void ReplicaTable::evict_candidate(PairId id) {
       try_delete_replica(*replica, Cause::kEviction)) {
     return;
   }
-  replica->keep_candidate();
+  if (!replica->get_record().is_unused_copy()) return;
+  replica->keep_unused_copy();
   save_record(*replica);
 }
 
@@ -533,22 +533,32 @@ Replica& ReplicaTable::index_replica(const pb::ReplicaRecord& record) {
 }
 
 bool ReplicaTable::try_delete_replica(Replica& replica, Cause cause) {
+  return try_delete_replica(replica, replica.collect_disposal_facts(cause));
+}
+
+bool ReplicaTable::try_delete_replica(Replica& replica, const DisposalFacts& facts) {
   const PairId id = replica.get_id();
-  if (decide_disposal(replica.collect_disposal_facts(cause)) != Disposal::kDelete) return false;
-  if (cause == Cause::kTombstone && replica.is_former_member() &&
-      replica.decide_release() >= Disposal::kKeepLaterWrites) {
-    record_purged_copy(id, replica.get_stored().last_sequence);
+  const Cause cause = facts.cause;
+  if (decide_disposal(facts) != Disposal::kDelete) return false;
+  if (cause == Cause::kTombstone && replica.is_former_member() && replica.has_unmatched_writes_) {
+    ++purged_copy_count_;
+    spdlog::error(
+        "volume {}: the purge deletes a kept copy with last_sequence={}, which may have writes "
+        "that the members and the volume's clones lack",
+        format_volume_id(id), replica.get_stored().last_sequence);
   }
   pb::CopyProgress progress;
   if (replica.is_former_member() && cause != Cause::kTombstone &&
       cause != Cause::kOperatorDiscard && !is_bug_injected("delete_on_removal")) {
     progress = derive_former_progress(replica);
   }
-  if (progress.watermarks().empty()) {
+  if (replica.is_image()) {
+    images_.delete_image(replica, /*is_purge=*/cause == Cause::kTombstone);
+  } else if (progress.watermarks().empty()) {
     erase_replica(id);
     cause == Cause::kTombstone ? store_.purge_replica(id) : store_.delete_replica(id);
   } else {
-    convert_to_candidate(replica, std::move(progress), /*has_needed_snapshots=*/false);
+    convert_to_candidate(replica, std::move(progress), /*is_cached=*/true);
   }
   notify_change(id);
   space_.schedule_allocations();
@@ -560,20 +570,19 @@ void ReplicaTable::erase_replica(PairId id) {
   snapshots_.forget_pair(id);
   replica_index_.erase(id);
   replicas_.erase(id);
+  images_.update_snapshots(id);
+  images_.record_source(id, NodeId());
 }
 
 void ReplicaTable::convert_to_candidate(const Replica& replica, pb::CopyProgress progress,
-                                        bool has_needed_snapshots,
-                                        const std::optional<pb::KeptBlocks>& kept_blocks) {
+                                        bool is_cached) {
   const PairId id = replica.get_id();
   pb::ReplicaRecord record;
   *record.mutable_config() = replica.get_config();
   *record.mutable_history() = replica.get_history().get_list();
   record.set_cutover_epoch(replica.get_record().cutover_epoch());
   record.set_is_candidate(true);
-  record.set_is_cached(!has_needed_snapshots && !kept_blocks);
-  if (kept_blocks) *record.mutable_kept_blocks() = *kept_blocks;
-  record.set_has_needed_snapshots(has_needed_snapshots);
+  record.set_is_cached(is_cached);
   *record.mutable_copy_progress() = std::move(progress);
   erase_replica(id);
   save_record(index_replica(record));
@@ -581,11 +590,12 @@ void ReplicaTable::convert_to_candidate(const Replica& replica, pb::CopyProgress
 }
 
 void ReplicaTable::save_record(Replica& replica) {
-  space_.index_replica(replica);
-  store_.set_replica_metadata(replica.get_id(),
+  store_.set_replica_metadata(replica.get_store_id(),
                               encode_record(replica.get_record(), replica.get_stored().size));
-  delete_unneeded_preserved_head(replica);
   notify_change(replica.get_id());
+  if (replica.is_image()) return;
+  space_.index_replica(replica);
+  images_.update_snapshots(replica.get_id());
   if (replica.get_durable_version() == replica.get_config().version()) return;
   store_.flush(replica.get_scope().wrap(
       [this, &replica, epoch = replica.get_epoch(), version = replica.get_config().version()] {

@@ -8,8 +8,9 @@
 
 #include "io/runtime.h"
 #include "protocol/membership.pb.h"
+#include "replication/kept_copy_import.h"
 #include "replication/replica.h"
-#include "replication/set_aside_copies.h"
+#include "replication/retained_images.h"
 #include "replication/snapshot_index.h"
 #include "replication/space_manager.h"
 #include "replication/trust_tracker.h"
@@ -40,6 +41,8 @@ class ReplicaTable {
   [[nodiscard]] const SpaceManager& get_space() const { return space_; }
   [[nodiscard]] TrustTracker& get_trust() { return trust_; }
   [[nodiscard]] const TrustTracker& get_trust() const { return trust_; }
+  [[nodiscard]] RetainedImages& get_images() { return images_; }
+  [[nodiscard]] const RetainedImages& get_images() const { return images_; }
 
   void apply_config(const pb::VolumeConfig& config, ConfigSource source);
   // Appends the next write. Empty `data` zeroes the range. See SpaceManager for its space.
@@ -80,31 +83,17 @@ class ReplicaTable {
   // See PairHistory::prove_cutovers().
   void prove_cutovers(Replica& replica, const PairHistory::WriterReport& report);
 
+  // The pair's former member, if this node has one, and then its retained images.
+  std::vector<Replica*> list_former_replicas(PairId id);
   void add_former_member(Replica& replica, const pb::Member& former_member);
   // Releases the former member `replica` if both members have now shown that they hold its data.
   void record_member_report(Replica& replica, NodeId member_id, MemberReport report);
   void record_supplied_block(Replica& replica);
   void forget_member_report(PairId id, NodeId member_id);
-  // On an operator's order. Deletes the data of a former member or of a stale member.
-  void discard_kept_copy(PairId id);
-  // On an operator's order. Deletes the pair's newest copy that is set aside, which must exist.
-  void discard_set_aside_copy(PairId id);
-  // Takes the snapshot kPreservedHeadId of a candidate with KeptBlocks.
-  Status preserve_head(Replica& replica);
-  // Whether the copy `begin` must wait for space, and may not go on without that snapshot.
-  [[nodiscard]] bool needs_preserved_head(const Replica& replica, NodeId source_id,
-                                          const pb::BeginCopy& begin) const;
-  // Clones its data, see SetAsideCopies. Fails with kResourceExhausted.
-  Status set_replica_aside(const Replica& replica, SnapshotId snapshot_id = SnapshotId());
-  // Deletes what a candidate has set aside, once this node's member has every block again. After a
-  // copy that has ended otherwise, it takes a paired member that needs no former member.
-  void release_set_aside_blocks(PairId id);
-  // A member's answer to a poll. `is_released` means that it is paired and lacks no block.
-  void record_set_aside_release(PairId id, NodeId member_id, bool is_released);
-  // From feature level 3, a re-mirror may begin on a kept copy or a stale member.
-  void enable_kept_copy_reuse() { reuses_kept_copies_ = true; }
-  [[nodiscard]] bool reuses_kept_copies() const { return reuses_kept_copies_; }
-  [[nodiscard]] const SetAsideCopies& get_set_aside_copies() const { return set_aside_copies_; }
+  // On an operator's order. Deletes the data of a former member, an image or a stale member.
+  void discard_kept_copy(Replica& replica);
+  // Deletes an image that only a running copy's lack of space releases. Returns whether it has.
+  bool release_image_for_space(PairId id, const CopySourceFacts& source);
   // The copies with writes that the members lacked, which tombstones have deleted in this process.
   [[nodiscard]] std::uint64_t get_purged_copy_count() const { return purged_copy_count_; }
 
@@ -126,7 +115,7 @@ class ReplicaTable {
 
   void notify_change(PairId id);
 
-  // For SpaceManager and TrustTracker.
+  // For SpaceManager, TrustTracker and RetainedImages.
   void create_member(const pb::VolumeConfig& config);
   void save_record(Replica& replica);
   // Returns whether decide_disposal() has permitted the deletion, which invalidates `replica`. The
@@ -136,6 +125,7 @@ class ReplicaTable {
  private:
   using Eviction = SpaceManager::Eviction;
 
+  bool try_delete_replica(Replica& replica, const DisposalFacts& facts);
   Replica& index_replica(const pb::ReplicaRecord& record);
   // Marks the record stale if it is a clone's first member, and the node lacks the origin.
   Status create_stored_replica(pb::ReplicaRecord& record);
@@ -145,27 +135,12 @@ class ReplicaTable {
   void handle_snapshot_change(PairId id);
   void import_markers(Replica& replica);
   void update_config(Replica& replica, const pb::VolumeConfig& config);
-  // Makes a former member a candidate that keeps the snapshots that a member lacks, which likewise
-  // invalidates it.
-  bool try_release_head(const Replica& former_member, DisposalFacts::Cause cause);
-  [[nodiscard]] bool has_room_beside_snapshots(PairId id, const pb::CopyProgress& progress) const;
-  [[nodiscard]] bool accepts_remirror(const pb::BeginCopy& begin) const;
   // Turns a former member into a candidate or deletes it, unless it must be kept as it is.
   Status prepare_former_member(Replica& replica, NodeId source_id, const pb::BeginCopy& begin);
-  // Invalidates `replica`, unless it fails or decide_reuse() refuses.
-  Status reuse_former_member(Replica& replica, NodeId source_id, const pb::BeginCopy& begin,
-                             DisposalFacts::Cause cause);
-  std::optional<pb::KeptBlocks> describe_kept_blocks(const Replica& former_member, NodeId source_id,
-                                                     const pb::BeginCopy& begin);
-  void delete_unneeded_preserved_head(const Replica& replica);
   Result<Replica*> prepare_stale_member(NodeId source_id, const pb::BeginCopy& begin);
   void clear_stale_member(Replica& replica);
-  void purge_set_aside_copies(PairId id);
-  void record_purged_copy(PairId id, Sequence last_sequence);
   void erase_replica(PairId id);
-  void convert_to_candidate(const Replica& replica, pb::CopyProgress progress,
-                            bool has_needed_snapshots,
-                            const std::optional<pb::KeptBlocks>& kept_blocks = std::nullopt);
+  void convert_to_candidate(const Replica& replica, pb::CopyProgress progress, bool is_cached);
   Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
   void clear_sequence(PairId id);
   [[nodiscard]] bool is_named_by(const pb::VolumeConfig& config) const;
@@ -176,15 +151,15 @@ class ReplicaTable {
   absl::AnyInvocable<void(PairId)> on_change_;
   std::map<PairId, Replica> replicas_;
   SnapshotIndex snapshots_{store_, [this](PairId id) { handle_snapshot_change(id); }};
-  SetAsideCopies set_aside_copies_{runtime_, store_};
   absl::flat_hash_map<PairId, Replica*> replica_index_;
   SpaceManager space_{runtime_, store_, *this};
   TrustTracker trust_{*this};
+  RetainedImages images_{runtime_, store_, *this};
+  KeptCopyImporter importer_{runtime_, store_, images_};
   absl::btree_set<PairId> changed_ids_;
   absl::btree_set<PairId> unsaved_progress_ids_;
   std::uint64_t last_instance_ = 0;
   std::uint64_t purged_copy_count_ = 0;
-  bool reuses_kept_copies_ = false;
   const Time started_at_ = runtime_.get_time();
   Timer change_timer_{runtime_};
   Timer progress_timer_{runtime_};

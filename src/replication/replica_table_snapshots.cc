@@ -5,7 +5,6 @@
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
 #include "protocol/segment_layout.h"
-#include "replication/copy_progress.h"
 #include "replication/replica_record.h"
 #include "replication/replica_table.h"
 
@@ -152,29 +151,10 @@ Status ReplicaTable::create_stored_replica(pb::ReplicaRecord& record) {
   return store_.create_replica(id, config.size_bytes(), encode_record(record, config.size_bytes()));
 }
 
-// A copy overwrites only the head, so it need neither wait for a fetch of the snapshots, nor leave
-// them with one copy.
-bool ReplicaTable::try_release_head(const Replica& former_member, DisposalFacts::Cause cause) {
-  DisposalFacts facts = former_member.collect_disposal_facts(cause);
-  if (do_members_hold_snapshots(facts)) return false;
-  facts.cut_ids.clear();
-  if (decide_disposal(facts) != Disposal::kDelete) return false;
-  pb::CopyProgress progress = derive_former_progress(former_member);
-  if (!has_room_beside_snapshots(former_member.get_id(), progress)) return false;
-  convert_to_candidate(former_member, std::move(progress), /*has_needed_snapshots=*/true);
-  return true;
-}
-
-// Without a watermark, the copy replaces every chunk that the snapshots share.
-bool ReplicaTable::has_room_beside_snapshots(PairId id, const pb::CopyProgress& progress) const {
-  return !progress.watermarks().empty() ||
-         space_.compute_reserved_bytes() + store_.get_stored_bytes(id) <=
-             store_.get_capacity() + store_.compute_snapshot_sizes(id).unshared_bytes;
-}
-
 void ReplicaTable::handle_snapshot_change(PairId id) {
   if (Replica* replica = find_replica(id))
     replica->cut_ids_ = snapshots_.list_cut_ids(id, /*includes_damaged=*/true);
+  images_.update_snapshots(id);
   notify_change(id);
   if (store_.get_pinned_bytes() > 0) space_.schedule_allocations();
 }

@@ -10,8 +10,8 @@
 
 namespace bulkhead {
 
-// The head of a copy with KeptBlocks, from before it received a write that its source had not
-// committed. It is no snapshot of the volume, so SnapshotIndex does not list it.
+// Release 0.4.0 preserved a head under this id. It is no snapshot of the volume, so SnapshotIndex
+// does not list it. See KeptCopyImporter.
 inline constexpr SnapshotId kPreservedHeadId(std::uint64_t{kOriginSnapshotId} - 2);
 
 // A node's snapshots and origins, by pair and by cut. Every change of them goes through it.

@@ -31,6 +31,7 @@ pb::SyncState describe_replica(const Replica& replica) {
     state.set_received_substitute_sequence(record.substitutes().received_sequence());
   }
   state.set_has_markers(replica.needs_former_members());
+  state.set_is_only_auditing(replica.needs_former_members() && !replica.has_inherited_marks());
   if (replica.is_undersized()) state.set_size_limit(replica.get_stored().size);
   return state;
 }
@@ -51,6 +52,8 @@ MemberReport read_member_report(const pb::SyncState& state) {
   return {.position = read_position(state),
           .is_usable = !state.is_unusable() && !state.is_suspect() && !state.is_unverified(),
           .has_missing_blocks = state.has_markers(),
+          .is_only_auditing = state.is_only_auditing() || state.is_paired(),
+          .is_whole = state.is_paired(),
           .cut_ids = {state.cut_ids().begin(), state.cut_ids().end()}};
 }
 

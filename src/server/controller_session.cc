@@ -254,10 +254,7 @@ void ControllerSession::save_relay_stopped(bool is_stopped) {
 
 void ControllerSession::save_state() {
   store_.set_node_metadata(state_.SerializeAsString());
-  store_.flush([this, state = state_] {
-    durable_state_ = state;
-    replicas_.enable_kept_copy_reuse();
-  });
+  store_.flush([this, state = state_] { durable_state_ = state; });
 }
 
 // A copy that began after Register was sent may have ended, and this node may have been replaced

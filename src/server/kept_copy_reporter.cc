@@ -1,6 +1,6 @@
 #include "server/kept_copy_reporter.h"
 
-#include <optional>
+#include <span>
 
 #include "protocol/kept_copy.h"
 
@@ -22,59 +22,39 @@ pb::KeptCopy::Reason convert_to_reason(Disposal disposal) {
 
 pb::KeptCopy::Reason derive_reason(const Replica& replica) {
   if (replica.is_member()) return pb::KeptCopy::UNTRUSTED_MEMBER;
-  if (!replica.is_former_member() || replica.get_record().is_partial())
-    return pb::KeptCopy::SNAPSHOTS_ONLY;
+  if (replica.get_record().is_partial() && !replica.is_image()) return pb::KeptCopy::SNAPSHOTS_ONLY;
   return convert_to_reason(replica.decide_release());
 }
 
-pb::KeptCopy describe_copy(const pb::ReplicaRecord& record, bool is_member, Sequence last_sequence,
-                           pb::KeptCopy::Reason reason) {
-  const PairHistory history(record.history(), Epoch(record.cutover_epoch()));
+pb::KeptCopy describe_copy(const Replica& replica) {
+  const Sequence last_sequence = replica.get_stored().last_sequence;
   pb::KeptCopy copy;
-  copy.set_volume_id(record.config().volume_id());
-  copy.set_reason(reason);
-  copy.set_history_id(record.history().history_id());
-  copy.set_cutover_epoch(history.find_cutover_epoch_before(last_sequence));
+  copy.set_volume_id(replica.get_id());
+  copy.set_reason(derive_reason(replica));
+  copy.set_history_id(replica.get_history().get_id());
+  copy.set_cutover_epoch(replica.get_history().find_cutover_epoch_before(last_sequence));
   copy.set_last_sequence(last_sequence);
-  copy.set_member_epoch(get_member_epoch(record, is_member));
-  return copy;
-}
-
-pb::KeptCopy describe_set_aside_copy(const SetAsideCopies::Copy& set_aside) {
-  pb::KeptCopy copy = describe_copy(set_aside.record, /*is_member=*/false, set_aside.last_sequence,
-                                    convert_to_reason(set_aside.get_disposal()));
-  copy.set_size_bytes(set_aside.record.config().size_bytes());
-  copy.set_is_set_aside(true);
+  copy.set_member_epoch(get_member_epoch(replica.get_record(), replica.is_member()));
+  copy.set_size_bytes(replica.get_stored().size);
+  copy.set_is_set_aside(replica.is_image());
   return copy;
 }
 
 // The controller lists one copy for each node. The replica goes first, since it can be promoted.
-std::optional<pb::KeptCopy> find_kept_copy(ReplicaTable& replicas, PairId id) {
-  pb::KeptCopy copy;
-  const SetAsideCopies::Copy* listed_set_aside = nullptr;
-  if (const Replica* replica = replicas.find_replica(id);
-      replica != nullptr && replica->is_kept_copy()) {
-    copy = describe_copy(replica->get_record(), replica->is_member(),
-                         replica->get_stored().last_sequence, derive_reason(*replica));
-    copy.set_size_bytes(replica->get_stored().size);
-  } else {
-    listed_set_aside = replicas.get_set_aside_copies().find_copy(id);
-    if (listed_set_aside == nullptr) return std::nullopt;
-    copy = describe_set_aside_copy(*listed_set_aside);
-  }
-  const auto [first, last] = replicas.get_set_aside_copies().get_copies().equal_range(id);
-  for (auto entry = first; entry != last; ++entry) {
-    if (&entry->second != listed_set_aside)
-      *copy.add_hidden_copies() = describe_set_aside_copy(entry->second);
-  }
-  return copy;
+std::vector<Replica*> list_kept_copies(ReplicaTable& replicas, PairId id) {
+  std::vector<Replica*> copies = replicas.get_images().list_images(id);
+  if (Replica* replica = replicas.find_replica(id); replica != nullptr && replica->is_kept_copy())
+    copies.insert(copies.begin(), replica);
+  return copies;
 }
 
 }  // namespace
 
 bool KeptCopyReporter::update_replica(PairId id) {
-  if (const std::optional<pb::KeptCopy> found = find_kept_copy(replicas_, id)) {
-    const pb::KeptCopy& copy = *found;
+  if (const std::vector<Replica*> kept = list_kept_copies(replicas_, id); !kept.empty()) {
+    pb::KeptCopy copy = describe_copy(*kept.front());
+    for (const Replica* hidden : std::span(kept).subspan(1))
+      *copy.add_hidden_copies() = describe_copy(*hidden);
     if (std::exchange(copies_[id], copy).SerializeAsString() == copy.SerializeAsString()) {
       return false;
     }
@@ -86,13 +66,11 @@ bool KeptCopyReporter::update_replica(PairId id) {
 }
 
 void KeptCopyReporter::discard_listed_copy(const pb::KeptCopy& copy) {
-  const PairId id(copy.volume_id());
-  const std::optional<pb::KeptCopy> listed = find_kept_copy(replicas_, id);
-  if (!listed || listed->is_set_aside() != copy.is_set_aside() ||
-      !have_same_position(*listed, copy)) {
-    return;
+  const std::vector<Replica*> kept = list_kept_copies(replicas_, PairId(copy.volume_id()));
+  if (!kept.empty() && kept.front()->is_image() == copy.is_set_aside() &&
+      have_same_position(describe_copy(*kept.front()), copy)) {
+    replicas_.discard_kept_copy(*kept.front());
   }
-  copy.is_set_aside() ? replicas_.discard_set_aside_copy(id) : replicas_.discard_kept_copy(id);
 }
 
 void KeptCopyReporter::restart_session() {

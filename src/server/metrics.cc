@@ -11,8 +11,8 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
   std::uint64_t bad_block_count = 0;
   Time first_degraded_at = now;
   Time first_writer_arrival = now;
-  for (const auto& [id, copy] : node.get_replicas().get_set_aside_copies().get_copies()) {
-    ++kept_counts[copy.get_disposal()];
+  for (const auto& [id, images] : node.get_replicas().get_images().get_images()) {
+    for (const Replica& image : images) ++kept_counts[image.decide_release()];
   }
   for (const auto& [id, replica] : node.get_replicas().get_replicas()) {
     if (replica.is_cached()) continue;

@@ -149,10 +149,7 @@ void PlacementSession::send_report(std::uint64_t number) {
 
 pb::KeptCopyReport::Content PlacementSession::classify_kept_copy(const Replica& replica) const {
   const Disposal disposal = replica.decide_release();
-  if (disposal >= Disposal::kKeepLaterWrites) {
-    return replicas_.reuses_kept_copies() ? pb::KeptCopyReport::WRITES
-                                          : pb::KeptCopyReport::BLOCKING;
-  }
+  if (disposal >= Disposal::kKeepLaterWrites) return pb::KeptCopyReport::WRITES;
   return disposal == Disposal::kKeepMissingBlocks || replica.get_record().may_hold_missing_blocks()
              ? pb::KeptCopyReport::BLOCKS
              : pb::KeptCopyReport::RELEASABLE;

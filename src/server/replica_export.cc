@@ -65,7 +65,7 @@ Status copy_data(EventLoop& loop, Store& store, PairId pair_id, const FileDescri
 
 std::string find_outdated_reason(const Store& store, const pb::ReplicaRecord& record,
                                  PairId pair_id) {
-  if (record.is_set_aside()) return "it was set aside, and the volume has moved on";
+  if (record.is_retained_image()) return "it was set aside, and the volume has moved on";
   if (record.is_candidate()) return "it is a copy that is not known to have become a member";
   if (!names_member(record.config(), store.get_node_id())) {
     return "it is a former member, and the volume has moved on";
@@ -96,7 +96,8 @@ struct OpenedShard {
 };
 
 bool is_complete_copy(const pb::ReplicaRecord& record) {
-  return !record.is_partial() && (!record.is_candidate() || record.completed_epoch() != 0);
+  return record.is_retained_image() ||
+         (!record.is_partial() && (!record.is_candidate() || record.completed_epoch() != 0));
 }
 
 Epoch get_data_epoch(const Store& store, const pb::ReplicaRecord& record) {
@@ -104,9 +105,11 @@ Epoch get_data_epoch(const Store& store, const pb::ReplicaRecord& record) {
       record, record.is_candidate() || names_member(record.config(), store.get_node_id()));
 }
 
+// Release 0.4.0 set a copy aside as a clone, with its sequence number in the record.
 Sequence get_last_sequence(const StoredReplica& replica, const pb::ReplicaRecord& record) {
-  return record.is_set_aside() ? Sequence(record.kept_blocks().last_sequence())
-                               : replica.last_sequence;
+  return record.is_retained_image() && !replica.is_retained && record.has_kept_blocks()
+             ? Sequence(record.kept_blocks().last_sequence())
+             : replica.last_sequence;
 }
 
 struct StoredCopy {
@@ -124,13 +127,13 @@ struct StoredCopy {
   }
   [[nodiscard]] bool matches(const ExportSelector& selector) const {
     const bool is_any_kind = !selector.is_set_aside && (selector.epoch || selector.last_sequence);
-    return (is_any_kind || record.is_set_aside() == selector.is_set_aside) &&
+    return (is_any_kind || record.is_retained_image() == selector.is_set_aside) &&
            selector.epoch.value_or(epoch) == epoch &&
            selector.last_sequence.value_or(last_sequence) == last_sequence;
   }
 };
 
-// The pair's replica, and its copies that are set aside.
+// The pair's replica, and its retained images.
 std::vector<StoredCopy> list_stored_copies(const std::shared_ptr<OpenedShard>& shard,
                                            PairId pair_id) {
   const Store& store = *shard->store;
@@ -139,7 +142,7 @@ std::vector<StoredCopy> list_stored_copies(const std::shared_ptr<OpenedShard>& s
     const StoredReplica& replica = *store.find_replica(id);
     pb::ReplicaRecord record;
     const bool is_parsed = record.ParseFromString(replica.metadata);
-    if (id != pair_id && !(record.is_set_aside() && record.config().volume_id() == pair_id))
+    if (id != pair_id && !(record.is_retained_image() && record.config().volume_id() == pair_id))
       continue;
     copies.push_back({shard, id, record, is_parsed && is_complete_copy(record),
                       get_data_epoch(store, record), get_last_sequence(replica, record)});

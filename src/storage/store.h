@@ -97,8 +97,9 @@ struct UncommittedWrite {
 // What the store keeps about a replica besides its blocks. All of it survives a restart.
 struct StoredReplica {
   std::uint64_t size = 0;
-  bool is_reserved = true;  // See Store::set_replica_reserved().
-  std::string metadata;     // Opaque to the store.
+  bool is_reserved = true;   // See Store::set_replica_reserved().
+  bool is_retained = false;  // See Store::retain_image().
+  std::string metadata;      // Opaque to the store.
   Sequence last_sequence;
   Sequence committed_sequence;
   // One entry for each sequence number in (committed_sequence, last_sequence], in order.
@@ -387,6 +388,12 @@ class Store {
   // once for all its clones, until the last of them is deleted.
   virtual Status clone_replica(ImageId origin, PairId id, std::uint64_t size,
                                std::string metadata) = 0;
+  // Creates the read-only replica `id` with the content and the versions of `source`, whose replica
+  // must be reserved. Of a head, it also has the sequence numbers, the uncommitted writes and the
+  // marks. It is unreserved but never evicted: what `source` no longer shares with it is pinned, as
+  // for a snapshot. It takes no snapshot slot, and outlives `source`. Only its metadata and its
+  // sequence numbers can be set. Fails like create_replica().
+  virtual Status retain_image(ImageId source, PairId id, std::string metadata) = 0;
   // By sequence number, without the origin.
   [[nodiscard]] virtual std::vector<StoredSnapshot> list_snapshots(PairId id) const = 0;
   // Null if there is no such replica or snapshot. The pointer is valid until the next mutation.

@@ -19,13 +19,13 @@ from test_kept_copies import BLOCK_SIZE, NEW_BLOCK, OLD_BLOCK, get_disk_path, li
 CHUNK = generate_data(256 * KIB, 3)  # A whole chunk skips the log, so the disk has it once.
 
 
-def keep_copies_on_all_other_servers(start_cluster, size_bytes, **cluster_options):
+def keep_copies_on_all_other_servers(start_cluster, size_bytes, data=b"", **cluster_options):
     """Promotes a former member, so that the two old members keep copies of another history."""
     cluster = start_cluster(metrics=True, servers_per_zone=4,
                             **{"server_capacity": "32MiB", **cluster_options})
     cluster.create_volume("db", size_bytes)
     handle = connect_nbd(cluster.attach_volume("db"))
-    write_range(handle, OLD_BLOCK)
+    write_range(handle, OLD_BLOCK + data)
     volume = cluster.wait_for_health("db")
     former = volume["mirror"]
     cluster.kill_processes(former)
@@ -234,8 +234,15 @@ def test_one_of_several_copies_on_a_server_must_be_selected(shared_cluster, tmp_
         listener.shutdown()
 
 
-def test_kept_copy_without_space_beside_it_is_forecast_and_explained(start_cluster):
+def test_image_of_a_nearly_blank_copy_fits_on_a_full_server(start_cluster):
     cluster, mirror, handle = keep_copies_on_all_other_servers(start_cluster, 24 * MIB)
+    cluster.kill_processes(mirror)
+    assert poll_command(handle, start_write(handle, NEW_BLOCK, 0), 30)
+
+
+def test_kept_copy_without_space_beside_it_is_forecast_and_explained(start_cluster):
+    cluster, mirror, handle = keep_copies_on_all_other_servers(
+        start_cluster, 24 * MIB, data=generate_data(12 * MIB))
 
     def get_forecast():
         """Returns the result only if it covers the volume as a healthy and written one."""

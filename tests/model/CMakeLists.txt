@@ -67,6 +67,10 @@ add_model_controls(history MACROS HAS_OLD_DISK=1 BUGS
 add_model_test(witness_timeout old_disk holds)
 add_model_controls(witness_timeout BUGS IGNORE_MARK SKIP_SURVEY REUSE_SURVEY RELEASE_UNVERIFIED)
 
+add_model_test(images bit_rot holds)
+add_model_controls(images BUGS REUSE_IN_PLACE DELETE_AT_CUTOVER RELEASE_BY_SOURCE FORGET_UNCOMMITTED
+                   SEARCH_ONLY_BY_CHECKSUM NO_IMAGE_BEFORE_MARKER)
+
 add_model_test(copy interruptions holds)
 add_model_test(copy lost_write holds HAS_LOST_WRITE=1 MAX_CUTOVER_COUNT=2)
 add_model_controls(copy BUGS IGNORE_DIRTY_CHUNKS FORMER_WATERMARK_IS_LAST WATERMARK_AT_PASS_END

@@ -9,6 +9,8 @@ endfunction()
 
 add_unit_bug_test(accept_unconfirmed_config controller
                   RebuildTest.OutdatedConfigServesNobodyWhileUnknownServersAreLate)
+add_unit_bug_test(copy_without_image server
+                  UncommittedOverwriteTest.KeptBlockOutlivesAWriteOfALostSource)
 add_unit_bug_test(cut_only_at_markers client
                   BlockClientTest.WriteNamesTheSnapshotUntilItsMarkerIsAnswered)
 add_unit_bug_test(delete_on_removal server FormerMemberTest.IsKeptUntilBothMembersHaveAnswered)
@@ -17,7 +19,7 @@ add_unit_bug_test(ignore_client_evidence server
 add_unit_bug_test(marker_without_checksum server
                   LostChecksumTest.CatchUpKeepsTheChecksumOfAnUnchangedBlock)
 add_unit_bug_test(overwrite_stale_member server
-                  LastResortTargetTest.StaleMemberOfAnotherHistoryIsSetAsideFirst)
+                  LastResortTargetTest.StaleMemberOfAnotherHistoryIsRetainedFirst)
 add_unit_bug_test(release_without_snapshots server
                   ServerSnapshotTest.FormerMemberIsKeptAndSuppliesTheLastCopy)
 add_unit_bug_test(require_full_size server

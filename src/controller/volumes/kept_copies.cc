@@ -55,6 +55,8 @@ bool has_kept_writes(const pb::KeptCopy& copy) {
          copy.reason() == pb::KeptCopy::OTHER_HISTORY;
 }
 
+bool is_unconfirmed(const pb::KeptCopy& copy) { return copy.reason() == pb::KeptCopy::UNCONFIRMED; }
+
 std::size_t count_copies_with_kept_writes(const pb::KeptCopy& copy) {
   return (has_kept_writes(copy) ? 1 : 0) +
          std::ranges::count_if(copy.hidden_copies(), has_kept_writes);
@@ -67,7 +69,7 @@ bool update_kept_write_ids(NodeState& node) {
   for (const auto& [id, copy] : node.kept_copies) {
     // After a restart, a former member is unconfirmed until the members have answered again.
     if (count_copies_with_kept_writes(copy) > 0 ||
-        (copy.reason() == pb::KeptCopy::UNCONFIRMED &&
+        ((is_unconfirmed(copy) || std::ranges::any_of(copy.hidden_copies(), is_unconfirmed)) &&
          std::ranges::binary_search(recorded_ids, copy.volume_id()))) {
       ids.push_back(id);
     }

@@ -23,6 +23,12 @@ void BadBlockMarks::add_group(const MarkGroup& group) {
   same->block_mask |= group.block_mask;
 }
 
+void BadBlockMarks::add_marks(const BadBlockMarks& other) {
+  for (const auto& [index, groups] : other.chunks_) {
+    for (const MarkGroup& group : groups) add_group(group);
+  }
+}
+
 void BadBlockMarks::erase_marks(ByteRange range) {
   if (chunks_.empty() || range.length == 0) return;
   auto entry = chunks_.lower_bound(range.offset / kChunkSize);

@@ -38,6 +38,7 @@ class BadBlockMarks {
 
   // Replaces earlier marks of the same blocks.
   void add_group(const MarkGroup& group);
+  void add_marks(const BadBlockMarks& other);
   void erase_marks(ByteRange range);
 
   [[nodiscard]] std::vector<BadBlock> list_marks(ByteRange range, std::size_t limit) const;

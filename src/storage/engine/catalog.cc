@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t kMaxScrubStateSize = 256;
 // In a manifest, added to a replica's size.
 constexpr std::uint64_t kUnreservedFlag = 1;
+constexpr std::uint64_t kRetainedFlag = 2;
 
 void append_write(StoredReplica& replica, ByteRange range) {
   replica.uncommitted_writes.push_back({++replica.last_sequence, range});
@@ -180,15 +181,18 @@ Status Catalog::validate_record(const Record& record) const {
   }
   if (record.is_for_lineage()) return validate_lineage_record(record);
   if (!record.is_for_replica()) return {};
-  if (record.type == RecordType::kCreateReplica || record.type == RecordType::kCloneReplica) {
-    return validate_creation(record);
-  }
+  if (record.is_creation()) return validate_creation(record);
   const CatalogEntry* replica = find_replica(record.pair_id);
   if (replica == nullptr) {
     return make_error(StatusCode::kNotFound, "volume {} has no replica",
                       format_volume_id(record.pair_id));
   }
   const StoredReplica& stored = replica->stored;
+  if (stored.is_retained && record.type != RecordType::kSetReplicaMetadata &&
+      record.type != RecordType::kResetSequence && record.type != RecordType::kUnlinkReplica) {
+    return make_error(StatusCode::kFailedPrecondition, "the retained image {:016x} is read-only",
+                      record.pair_id);
+  }
   switch (record.type) {
     case RecordType::kGrowReplica:
       if (record.sequence != 0 && replica->lineage->get_images().size() > 1 &&
@@ -227,6 +231,15 @@ Status Catalog::validate_creation(const Record& record) const {
   if (record.type == RecordType::kCreateReplica) return validate_size({}, record.range.length);
   const ImageId origin_id(PairId(std::uint64_t{record.sequence}), record.snapshot_id);
   const ImageView origin = find_image(origin_id);
+  if (record.type == RecordType::kRetainImage) {
+    if (origin.lineage == nullptr || origin_id.snapshot_id == kOriginSnapshotId)
+      return make_image_error(origin_id);
+    const StoredReplica& source = get_replica(origin_id.pair_id).stored;
+    if (!source.is_reserved) return make_unreserved_error(origin_id.pair_id);
+    return validate_space(
+        get_provisioned_size(source.size, /*is_reserved=*/false),
+        Geometry::compute_replica_entry_size(source.size) + Geometry::kSnapshotEntrySize);
+  }
   if (origin.slot == kHeadSlot) return make_image_error(origin_id);
   if (origin.lineage->compute_clone_depth() >= kMaxCloneDepth) {
     return make_error(StatusCode::kResourceExhausted,
@@ -353,9 +366,8 @@ void Catalog::apply_record(Record record) {
   table_.record_peak(get_committed_bytes() / kChunkSize);
   if (record.is_for_lineage()) return apply_lineage_record(record);
   if (!record.is_for_replica()) return apply_node_record(std::move(record));
-  if (record.type == RecordType::kCreateReplica || record.type == RecordType::kCloneReplica) {
-    return create_replica(std::move(record));
-  }
+  if (record.type == RecordType::kRetainImage) return retain_image(std::move(record));
+  if (record.is_creation()) return create_replica(std::move(record));
   CatalogEntry& replica = replicas_.at(record.pair_id);
   StoredReplica& stored = replica.stored;
   switch (record.type) {
@@ -404,6 +416,32 @@ void Catalog::create_replica(Record record) {
   replica.stored.metadata = std::move(record.metadata);
   if (origin.lineage == nullptr) return;
   replica.stored.last_sequence = replica.stored.committed_sequence = kOriginVersion;
+}
+
+// The image is a clone of a snapshot that is deleted at once, so only the image keeps it.
+void Catalog::retain_image(Record record) {
+  CatalogEntry& source = replicas_.at(PairId(std::uint64_t{record.sequence}));
+  Lineage& lineage = *source.lineage;
+  const ImageSlot source_slot = lineage.find_image(record.snapshot_id).slot;
+  // No live snapshot has this id, and a sequence number of 0 would denote a staged origin.
+  lineages_.change_lineage(lineage, [&] {
+    lineage.add_snapshot(
+        source_slot,
+        {.id = kOriginSnapshotId, .sequence = kOriginVersion, .size = source.stored.size});
+  });
+  const ImageView origin{&lineage, lineage.get_live_slots().at(kOriginSnapshotId)};
+  CatalogEntry& image = replicas_[record.pair_id];
+  image.lineage = &lineages_.create_lineage(origin);
+  lineages_.delete_image(origin);
+  if (source_slot == kHeadSlot) {
+    image.stored = source.stored;
+    image.stored.size = 0;
+    image.stored.bad_block_counts.clear();
+    image.bad_blocks.add_marks(source.bad_blocks);
+  }
+  image.stored.is_retained = true;
+  image.stored.metadata = std::move(record.metadata);
+  resize_replica(record.pair_id, image.stored, source.stored.size, /*is_reserved=*/false);
 }
 
 void Catalog::delete_replica(const Record& record) {
@@ -506,7 +544,7 @@ void Catalog::resize_replica(PairId id, StoredReplica& replica, std::uint64_t si
                         get_provisioned_size(replica.size, replica.is_reserved);
   replica.is_reserved = is_reserved;
   unreserved_ids_.erase(id);
-  if (!is_reserved) unreserved_ids_.insert(id);
+  if (!is_reserved && !replica.is_retained) unreserved_ids_.insert(id);
   replica_entry_bytes_ += Geometry::compute_replica_entry_size(size) -
                           Geometry::compute_replica_entry_size(replica.size);
   replica.size = size;
@@ -540,7 +578,8 @@ EncodedCatalog Catalog::encode() const {
   append_value(output, static_cast<std::uint32_t>(replicas_.size()));
   for (const auto& [id, replica] : replicas_) {
     append_value(output, id);
-    append_value(output, replica.stored.size | (replica.stored.is_reserved ? 0 : kUnreservedFlag));
+    append_value(output, replica.stored.size | (replica.stored.is_reserved ? 0 : kUnreservedFlag) |
+                             (replica.stored.is_retained ? kRetainedFlag : 0));
     append_value(output, replica.stored.committed_sequence);
     append_array(output, replica.stored.metadata);
     append_value(output, static_cast<std::uint32_t>(replica.stored.uncommitted_writes.size()));
@@ -567,9 +606,11 @@ bool Catalog::decode_head(Decoder& decoder) {
     if (!decoder.read_value(id) || !decoder.read_value(size) || replicas_.contains(id))
       return false;
     const bool is_reserved = (size & kUnreservedFlag) == 0;
-    size &= ~kUnreservedFlag;
+    const bool is_retained = (size & kRetainedFlag) != 0;
+    size &= ~(kUnreservedFlag | kRetainedFlag);
     if (!validate_size({}, size, is_reserved).ok()) return false;
     StoredReplica& stored = replicas_[id].stored;
+    stored.is_retained = is_retained;
     resize_replica(id, stored, size, is_reserved);
     std::uint32_t write_count = 0;
     if (!decoder.read_value(stored.committed_sequence) || !decoder.read_array(stored.metadata) ||

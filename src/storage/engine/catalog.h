@@ -74,6 +74,7 @@ class Catalog {
   [[nodiscard]] Status validate_new_snapshot(PairId id, const StoredSnapshot& snapshot) const;
   [[nodiscard]] Status validate_lineage_record(const Record& record) const;
   void create_replica(Record record);
+  void retain_image(Record record);
   void delete_replica(const Record& record);
   void apply_image_record(CatalogEntry& replica, Record& record);
   void apply_lineage_record(Record& record);

@@ -41,11 +41,12 @@ enum class RecordType : std::uint8_t {
   kDeleteSnapshot = 24,
   kRevertReplica = 25,
   kCloneReplica = 26,  // `sequence` and `snapshot_id` are the origin's pair and snapshot.
-  // For the rest, `pair_id` is the id of a lineage.
+  // For these three, `pair_id` is the id of a lineage.
   kCollectRows = 27,
   kFoldUp = 28,  // The first fold of the chunk. The blocks include those that it moves.
   kFoldDown = 29,
-  kLast = kFoldDown,
+  kRetainImage = 30,  // Its fields are those of kCloneReplica.
+  kLast = kRetainImage,
 };
 
 // The encoded size of a record without blocks, besides its metadata.
@@ -74,7 +75,13 @@ struct Record {
     return type < RecordType::kSetNodeMetadata ||
            (type >= RecordType::kMarkBadBlocks && !is_for_lineage());
   }
-  [[nodiscard]] bool is_for_lineage() const { return type >= RecordType::kCollectRows; }
+  [[nodiscard]] bool is_for_lineage() const {
+    return type >= RecordType::kCollectRows && type <= RecordType::kFoldDown;
+  }
+  [[nodiscard]] bool is_creation() const {
+    return type == RecordType::kCreateReplica || type == RecordType::kCloneReplica ||
+           type == RecordType::kRetainImage;
+  }
   [[nodiscard]] bool may_write_directly() const {
     return type == RecordType::kWrite || type == RecordType::kInstallBlocks;
   }

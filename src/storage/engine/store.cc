@@ -396,6 +396,15 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
                                 .snapshot_id = origin.snapshot_id});
   }
 
+  Status retain_image(ImageId source, PairId id, std::string metadata) override {
+    return try_submit_creation({.type = RecordType::kRetainImage,
+                                .pair_id = id,
+                                .range = {0, catalog_.get_replica(source.pair_id).stored.size},
+                                .sequence = Sequence(std::uint64_t{source.pair_id}),
+                                .metadata = std::move(metadata),
+                                .snapshot_id = source.snapshot_id});
+  }
+
   [[nodiscard]] std::vector<StoredSnapshot> list_snapshots(PairId id) const override {
     std::vector<StoredSnapshot> snapshots;
     const Lineage& lineage = *catalog_.get_replica(id).lineage;
@@ -485,12 +494,12 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   [[nodiscard]] Sequence get_chunk_version(ImageId id, std::uint64_t index) const override {
-    const ImageView image = catalog_.get_image(id);
+    const ImageView image = get_versioned_image(id);
     return index < kAllChunks.end ? image.lineage->find_version(image.slot, index) : Sequence();
   }
 
   [[nodiscard]] Sequence get_block_version(PairId id, std::uint64_t offset) const override {
-    const ImageView image = catalog_.get_image(id);
+    const ImageView image = get_versioned_image(id);
     const Sequence version = image.lineage->find_block_version(image.slot, offset);
     const Sequence chunk_version = get_chunk_version(id, offset / kChunkSize);
     if (chunk_version == 0) return {};
@@ -535,6 +544,12 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
  private:
+  // A clone has one version for all of its origin's blocks, and a retained image has their own.
+  [[nodiscard]] ImageView get_versioned_image(ImageId id) const {
+    const CatalogEntry& replica = catalog_.get_replica(id.pair_id);
+    return replica.stored.is_retained ? replica.lineage->get_origin() : catalog_.get_image(id);
+  }
+
   // Listing only in a later turn keeps many concurrent calls from holding a page each.
   template <typename Lister>
   void list_later(ImageId id, Sequence base, ByteRange range,
@@ -579,7 +594,8 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   Status try_submit_creation(Record record) {
-    const std::uint64_t byte_count = get_provisioned_size(record.range.length, true);
+    const std::uint64_t byte_count =
+        get_provisioned_size(record.range.length, record.type != RecordType::kRetainImage);
     const std::uint64_t limit = state_->get_geometry().get_replica_limit();
     if (catalog_.get_replicas().size() < limit) {
       const PairId id = record.pair_id;

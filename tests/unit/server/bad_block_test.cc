@@ -146,6 +146,83 @@ TEST_F(SetAsideBlockTest, ReportsNoLaterWrites) {
   EXPECT_EQ(replicas.get_purged_copy_count(), 0);
 }
 
+// Node 1 has repaired node 0, and is the target of its copy while node 2 is away unrepaired.
+class SilentUnrepairedMemberTest : public InheritedBadBlockTest {
+ protected:
+  void SetUp() override {
+    InheritedBadBlockTest::SetUp();
+    kill_server(2);
+    start_server(1);
+    ASSERT_TRUE(world.run_until([&] { return find_replica(0)->get_bad_block_count() == 0; }, 30s));
+    kill_server(1);
+    start_server(1);
+    grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+    servers[0].grants.clear_copies();
+    world.run_for(20min);
+    ASSERT_EQ(list_images(1).size(), 1);
+  }
+};
+
+TEST_F(SilentUnrepairedMemberTest, ImageRepairsItAfterTheLossOfTheSource) {
+  kill_server(0);
+  start_server(2);
+  world.run_for(60s);
+  EXPECT_EQ(find_replica(2)->get_bad_block_count(), 0);
+}
+
+TEST_F(SilentUnrepairedMemberTest, CutoverReleasesTheImage) {
+  commit_epoch(0, 1, {0, 1});
+  EXPECT_TRUE(world.run_until([&] { return list_images(1).empty(); }, 1s));
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'a');
+}
+
+TEST_F(InheritedBadBlockTest, CopyTargetRepairsASilentMemberAfterTheLossOfTheSource) {
+  kill_server(2);
+  start_server(1);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(0)->get_bad_block_count() == 0; }, 30s));
+  kill_server(1);
+  start_server(1);
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  kill_server(0);
+  start_server(2);
+  commit_epoch(2, 0, {});
+  force_new_attachment({});
+  world.run_for(1s);
+  publish_config({1, 2});
+  remove_peer(2);
+  world.run_for(60s);
+  EXPECT_EQ(find_replica(2)->get_bad_block_count(), 0);
+}
+
+TEST_F(BadBlockTest, ImageWaitsForASilentMemberWhoseMarkAnUncommittedWriteHides) {
+  write_cold_blocks(kFirstBlock, 'a');
+  kill_server(1);
+  corrupt_blocks(0, 'a');
+  config.set_retained_node_id(servers[1].member.node_id());
+  remirror_to(2);
+  ASSERT_TRUE(write_value(volume_, kSecondBlock, 'b'));
+  servers[2].medium->get_options().is_hung = true;
+  start_write(volume_, kFirstBlock, 'c');
+  world.run_for(50ms);
+  kill_server(2);
+  ASSERT_EQ(find_replica(0)->get_bad_block_count(), 0);
+  start_server(1);
+  world.run_for(2s);
+  ASSERT_TRUE(find_replica(1)->is_former_member());
+  config.clear_retained_node_id();
+  commit_epoch(0, 2, {0});
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(20min);
+  EXPECT_EQ(list_images(1).size(), 1);
+  kill_server(0);
+  servers[2].medium->get_options().is_hung = false;
+  start_server(2);
+  world.run_for(60s);
+  EXPECT_EQ(find_replica(2)->get_bad_block_count(), 0);
+}
+
 TEST_F(InheritedBadBlockTest, ReadWaitsForTheFormerMemberAndKeepsALaterWrite) {
   ASSERT_TRUE(write_value(volume_, kSecondBlock, 'b'));
   const PendingRead read = start_read(volume_, kFirstBlock);

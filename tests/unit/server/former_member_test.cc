@@ -133,9 +133,11 @@ TEST_F(FormerMemberTest, LastCopyIsPromotedAndTheOldMembersDataIsKept) {
   EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kStale);
   EXPECT_EQ(read_value(successor, kWrittenBlock), 'a');
 
-  servers[2].shard->get_node()->get_replicas().discard_kept_copy(find_replica(2)->get_id());
   replace_peer(1, 2);
   EXPECT_TRUE(write_value(successor, kWrittenBlock, 'c'));
+  world.run_for(60s);
+  ASSERT_EQ(list_images(2).size(), 1);
+  EXPECT_EQ(list_images(2).front()->decide_release(), Disposal::kKeepOtherHistory);
 }
 
 TEST_F(FormerMemberTest, PromotionSurvivesAFailedCopyAndACrashBeforeItsFlush) {

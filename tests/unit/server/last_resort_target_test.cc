@@ -1,7 +1,6 @@
-// Re-mirrors onto a kept copy or a stale member ("Targets of last resort" in
+// Re-mirrors onto a kept copy or a stale member ("Retained images" in
 // docs/former-members.md).
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "server/kept_copy_reporter.h"
@@ -95,15 +94,21 @@ class LastResortTargetTest : public testing::Test, public ScriptedZone {
     world.run_for(2s);
     ASSERT_EQ(find_replica(1)->get_integrity(), Integrity::kStale);
   }
-  std::optional<char> read_set_aside_block(std::size_t index) {
-    const SetAsideCopies::Copy* copy = get_table(index).get_set_aside_copies().find_copy(kVolumeId);
-    if (copy == nullptr) return std::nullopt;
+  // Of the node's newest image.
+  std::optional<char> read_image_block(std::size_t index, ByteRange block = kFirstBlock) {
+    if (list_images(index).empty()) return std::nullopt;
     auto value = std::make_shared<std::optional<char>>();
     servers.at(index).shard->get_store()->read(
-        copy->store_id, kFirstBlock,
+        list_images(index).front()->get_store_id(), block,
         [value](const ReadResult& content) { *value = content.data.as_string_view().front(); });
     world.run_for(1s);
     return *value;
+  }
+  void discard_image(std::size_t index) {
+    get_table(index).discard_kept_copy(*list_images(index).at(0));
+  }
+  bool wait_until_image_is_deleted(std::size_t index) {
+    return world.run_until([&] { return list_images(index).empty(); }, 60s);
   }
 
   AttachedVolume& writer_ = open_client();
@@ -145,7 +150,7 @@ TEST_F(LastResortTargetTest, FormerMemberTakesTheCopyDuringTheAudit) {
   world.run_for(2s);
   const auto continue_audit = [&] {
     get_table(0).set_audit(*find_replica(0), pb::AUDIT_READING);
-    return find_replica(1)->get_record().has_kept_blocks();
+    return !list_images(1).empty();
   };
   grant_copy(0, 1, pb::CopyGrant::REMIRROR, 0);
   ASSERT_FALSE(world.run_until(continue_audit, 15s));
@@ -189,11 +194,11 @@ TEST_F(LastResortTargetTest, InterruptedCopySuppliesItsBlockToTheOtherMember) {
   publish_config({1, 2});
   remove_peer(2);
   world.run_for(30s);
-  ASSERT_TRUE(find_replica(1)->is_former_member());
+  ASSERT_EQ(list_images(1).size(), 1);
   remirror(2, 3);
   EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
   EXPECT_EQ(read_value(writer_, kSecondBlock), 'b');
-  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
+  EXPECT_TRUE(wait_until_image_is_deleted(1));
 }
 
 // Node 1 is a former member with the only intact 'a'. Node 0 then stores a write or a trim of that
@@ -235,10 +240,9 @@ class UncommittedOverwriteTest : public LastResortTargetTest {
   void strand_write_to_second_block() {
     strand_on_primary([&] { start_write(writer_, kSecondBlock, 'd'); }, kSecondBlock);
   }
-  // The chunk of that write is sent last.
   void begin_copy_of_uncommitted_write() {
     begin_slow_copy(0, 1);
-    ASSERT_TRUE(world.run_until([&] { return has_preserved_head(); }, 60s));
+    ASSERT_TRUE(world.run_until([&] { return has_received_write(); }, 60s));
     world.run_for(100ms);
   }
   void fail_over_to_survivor() {
@@ -259,13 +263,17 @@ class UncommittedOverwriteTest : public LastResortTargetTest {
     remirror(2, 3);
     return read_value(open_client(), kFirstBlock);
   }
-  // Leaves space on node 1 for `chunk_count` chunks beside its replica.
+  // Leaves space on node 1 for an image, and for `chunk_count` chunks that it pins.
   void fill_target(std::uint64_t chunk_count = 0) {
     world.run_for(1s);
     Store& store = *servers[1].shard->get_store();
-    ASSERT_TRUE(
-        store.create_replica(kFillerId, store.get_free_bytes() - chunk_count * kChunkSize, "")
-            .ok());
+    const std::uint64_t image_bytes =
+        list_images(1).empty() ? get_provisioned_size(kVolumeSize, false) : 0;
+    ASSERT_TRUE(store
+                    .create_replica(kFillerId,
+                                    store.get_free_bytes() - image_bytes - chunk_count * kChunkSize,
+                                    "")
+                    .ok());
   }
   // Only the source's peer has lost 'a', and it does not know.
   void overwrite_block_that_the_peer_has_lost() {
@@ -276,8 +284,13 @@ class UncommittedOverwriteTest : public LastResortTargetTest {
     corrupt_blocks(2, 'a');
     strand_overwrite();
   }
-  bool has_preserved_head() {
-    return servers[1].shard->get_store()->find_snapshot({kVolumeId, kPreservedHeadId}) != nullptr;
+  // Whether the stranded write has replaced the first block of node 1.
+  bool has_received_write() {
+    const Store& store = *servers[1].shard->get_store();
+    return find_replica(1)->is_copy_target() &&
+           (store.get_chunk_version(kVolumeId, 0) >
+                find_replica(0)->get_stored().committed_sequence ||
+            store.get_written_blocks(kVolumeId, 0) == 0);
   }
 };
 
@@ -288,8 +301,7 @@ TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesAWriteOfALostSource) {
   kill_server(1);
   start_server(1);
   EXPECT_EQ(read_after_loss_of_source(), 'a');
-  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
-  EXPECT_FALSE(has_preserved_head());
+  EXPECT_TRUE(wait_until_image_is_deleted(1));
 }
 
 TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesATrimOfALostSource) {
@@ -303,14 +315,13 @@ TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesTheRemirrorOfTheSurvivorOntoTh
   lose_block_before_cutover();
   strand_on_primary([&] { writer_.write_zeros({0, kChunkSize}, [](const Status&) {}); });
   begin_copy_of_uncommitted_write();
-  ASSERT_TRUE(has_preserved_head());
   fail_over_to_survivor();
   remirror(2, 1);
-  EXPECT_FALSE(has_preserved_head());
   EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
+  EXPECT_TRUE(wait_until_image_is_deleted(1));
 }
 
-TEST_F(UncommittedOverwriteTest, UnidentifiedPreservedBlockIsSetAside) {
+TEST_F(UncommittedOverwriteTest, UnidentifiedBlockStaysInTheImage) {
   kill_server(1);
   remirror(0, 2);
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'n'));
@@ -322,7 +333,7 @@ TEST_F(UncommittedOverwriteTest, UnidentifiedPreservedBlockIsSetAside) {
   begin_copy_of_uncommitted_write();
   fail_over_to_survivor();
   remirror(2, 1);
-  EXPECT_EQ(read_set_aside_block(1), 'a');
+  EXPECT_EQ(read_image_block(1), 'a');
 }
 
 TEST_F(UncommittedOverwriteTest, KeptBlockOutlivesACompleteCopyWhoseCutoverIsNotCommitted) {
@@ -343,13 +354,13 @@ TEST_F(UncommittedOverwriteTest, KeptBlockIsFoundByItsChecksum) {
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
-TEST_F(UncommittedOverwriteTest, CutoverFreesThePreservedBlocks) {
+TEST_F(UncommittedOverwriteTest, ImageIsDeletedAfterTheCutover) {
   lose_block_before_cutover();
   strand_overwrite();
   begin_copy_of_uncommitted_write();
-  ASSERT_TRUE(has_preserved_head());
+  ASSERT_EQ(read_image_block(1), 'a');
   remirror(0, 1);
-  EXPECT_FALSE(has_preserved_head());
+  EXPECT_TRUE(list_images(1).empty());
   commit_epoch(1, 0, {0, 1});
   EXPECT_EQ(read_value(writer_, kFirstBlock), 'd');
 }
@@ -366,7 +377,7 @@ TEST_F(UncommittedOverwriteTest, FullTargetKeepsTheBlockIfThePairIsKnownToHaveHa
   grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
   world.run_for(5s);
   ASSERT_EQ(servers[0].report.copies(0).state(), pb::CopyReport::TARGET_FULL);
-  EXPECT_TRUE(find_replica(1)->is_former_member());
+  EXPECT_EQ(read_image_block(1), 'a');
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
@@ -405,11 +416,10 @@ TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyOfASourceWithoutUncommitt
   EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
 }
 
-// The two changed chunks after the first would not fit beside the preserved head.
-TEST_F(UncommittedOverwriteTest, TargetNeedsSpaceOnlyForTheChunksOfUncommittedWrites) {
+TEST_F(UncommittedOverwriteTest, TargetNeedsSpaceOnlyForTheChangedChunks) {
   ASSERT_TRUE(write_value(writer_, {kChunkSize, 2 * kChunkSize}, 'b'));
   overwrite_block_that_the_peer_has_lost();
-  fill_target(1);
+  fill_target(3);
   world.run_for(2s);
   proposals.clear();
   grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
@@ -417,21 +427,20 @@ TEST_F(UncommittedOverwriteTest, TargetNeedsSpaceOnlyForTheChunksOfUncommittedWr
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
-// The retry sends the two changed chunks after the first again.
-TEST_F(UncommittedOverwriteTest, RetryAfterARefusalNeedsSpaceOnlyForTheChunkOfTheWrite) {
+TEST_F(UncommittedOverwriteTest, RetryAfterARefusalNeedsSpaceOnlyForTheChangedChunks) {
   ASSERT_TRUE(write_value(writer_, {kChunkSize, 2 * kChunkSize}, 'b'));
   overwrite_block_that_the_peer_has_lost();
   fill_target();
   ASSERT_TRUE(is_refused_for_space(1));
   servers[1].shard->get_store()->delete_replica(kFillerId);
-  fill_target(1);
+  fill_target(3);
   proposals.clear();
   ASSERT_FALSE(is_refused_for_space(1));
   ASSERT_TRUE(has_proposal(pb::Proposal::CUTOVER));
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
-TEST_F(UncommittedOverwriteTest, RetryKeepsAPreservedHeadWithATrimmedBlock) {
+TEST_F(UncommittedOverwriteTest, RetryKeepsAnImageWithATrimmedBlock) {
   lose_block_before_cutover();
   strand_on_primary([&] { writer_.write_zeros({0, 2 * kChunkSize}, [](const Status&) {}); });
   begin_copy_of_uncommitted_write();
@@ -441,9 +450,9 @@ TEST_F(UncommittedOverwriteTest, RetryKeepsAPreservedHeadWithATrimmedBlock) {
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
-// A known issue. The preserved head has a replaced block, so it pins every chunk of the retry.
-TEST_F(UncommittedOverwriteTest, RetryAfterAPartialSecondPassIsExpectedToNeedSpaceForTheDelta) {
+TEST_F(UncommittedOverwriteTest, CopyThatRunsOutOfSpaceResumesWithTheRestOfTheChangedChunks) {
   ASSERT_TRUE(write_value(writer_, {kChunkSize, 7 * kChunkSize}, 'b'));
+  world.run_for(1s);
   kill_server(1);
   remirror(0, 2);
   ASSERT_TRUE(write_value(writer_, {4 * kChunkSize, 4 * kChunkSize}, 'c'));
@@ -454,11 +463,15 @@ TEST_F(UncommittedOverwriteTest, RetryAfterAPartialSecondPassIsExpectedToNeedSpa
   ASSERT_TRUE(is_refused_for_space(1));
   servers[1].shard->get_store()->delete_replica(kFillerId);
   fill_target(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused_for_space(1)), "is_refused_for_space");
+  ASSERT_TRUE(is_refused_for_space(1));
+  servers[1].shard->get_store()->delete_replica(kFillerId);
+  fill_target(3);
+  EXPECT_FALSE(is_refused_for_space(1));
+  EXPECT_EQ(list_images(1).size(), 1);
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }
 
-TEST_F(UncommittedOverwriteTest, DeferredTrimReachesTheTarget) {
+TEST_F(UncommittedOverwriteTest, UncommittedTrimReachesTheTarget) {
   ASSERT_TRUE(write_value(writer_, {kChunkSize, 3 * kChunkSize}, 'b'));
   kill_server(1);
   remirror(0, 2);
@@ -473,15 +486,16 @@ TEST_F(UncommittedOverwriteTest, DeferredTrimReachesTheTarget) {
   }
 }
 
-TEST_F(UncommittedOverwriteTest, InterruptedCopyStillSendsItsDeferredChunk) {
+TEST_F(UncommittedOverwriteTest, InterruptedCopyStillSendsTheChunkOfItsUncommittedWrite) {
   kill_server(1);
   remirror(0, 2);
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'n'));
   write_other_chunks();
   strand_on_primary([&] { start_write(writer_, kFirstBlock, 'd'); });
+  proposals.clear();
   begin_slow_copy(0, 1);
   world.run_for(3s);
-  ASSERT_FALSE(has_preserved_head());
+  ASSERT_FALSE(has_proposal(pb::Proposal::CUTOVER));
   world.get_fabric().reset_connections(get_host(1));
   remirror(0, 1);
   commit_epoch(1, 0, {0, 1});
@@ -524,7 +538,7 @@ TEST_F(UncommittedOverwriteTest, FullTargetTakesTheCopyAfterItIsDiscarded) {
   overwrite_block_that_the_peer_has_lost();
   fill_target();
   ASSERT_TRUE(is_refused_for_space(1));
-  get_table(1).discard_kept_copy(kVolumeId);
+  discard_image(1);
   remirror(0, 1);
   EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
 }
@@ -538,7 +552,7 @@ TEST_F(UncommittedOverwriteTest, FullTargetThatHasRefusedTheSourceTakesTheCopyOf
   EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
 }
 
-TEST_F(UncommittedOverwriteTest, PreservedBlockOutlivesTheReleaseByASurvivorThatHasNotReadIt) {
+TEST_F(UncommittedOverwriteTest, ImageOutlivesTheReleaseByASurvivorThatHasNotReadIt) {
   overwrite_block_that_the_peer_has_lost();
   begin_copy_of_uncommitted_write();
   scrub_options.interval = 24h;
@@ -561,8 +575,80 @@ TEST_F(UncommittedOverwriteTest, TargetWithoutASnapshotSlotKeepsTheBlock) {
         .id = SnapshotId(id), .size = kVolumeSize, .metadata = held.SerializeAsString()};
     ASSERT_TRUE(store.add_snapshot(kVolumeId, snapshot).ok());
   }
-  EXPECT_TRUE(is_refused_for_space(1));
+  begin_copy_of_uncommitted_write();
   EXPECT_EQ(read_after_loss_of_source(), 'a');
+}
+
+TEST_F(UncommittedOverwriteTest, TargetWithoutSpaceForAnImageStaysAFormerMember) {
+  overwrite_block_that_the_peer_has_lost();
+  world.run_for(1s);
+  Store& store = *servers[1].shard->get_store();
+  ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes(), "").ok());
+  ASSERT_TRUE(is_refused_for_space(1));
+  EXPECT_TRUE(find_replica(1)->is_former_member());
+  remove_peer(0);
+  remirror(0, 1);
+  EXPECT_TRUE(write_value(writer_, kSecondBlock, 'e'));
+}
+
+// The writer's next write would pin a chunk, so the image must not wait for the audit.
+TEST_F(UncommittedOverwriteTest, FullTargetTakesWritesDuringTheAuditAfterItsCutover) {
+  const ByteRange unchanged_block{5 * kChunkSize, kBlockSize};
+  ASSERT_TRUE(write_value(writer_, unchanged_block, 'b'));
+  world.run_for(1s);
+  overwrite_block_that_the_peer_has_lost();
+  fill_target(1);
+  world.run_for(2s);
+  proposals.clear();
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[0].grants.clear_copies();
+  start_write(writer_, unchanged_block, 'e');
+  commit_epoch(0, 1, {0, 1});
+  const auto is_image_deleted = [&] {
+    for (const std::size_t index : {0, 1})
+      get_table(index).set_audit(*find_replica(index), pb::AUDIT_READING);
+    return list_images(1).empty();
+  };
+  ASSERT_TRUE(world.run_until(is_image_deleted, 1s));
+  EXPECT_TRUE(write_value(writer_, unchanged_block, 'f'));
+}
+
+// The source's mark lies on a block that the target shares with its image, and that only a write of
+// the pair can repair.
+TEST_F(UncommittedOverwriteTest, RepairAfterTheCutoverNeedsNoSpaceOnAFullTarget) {
+  kill_server(1);
+  remirror(0, 2);
+  kill_server(2);
+  corrupt_blocks(0, 'a');
+  world.run_for(10s);
+  remirror(0, 3);
+  ASSERT_EQ(find_replica(0)->get_bad_block_count(), 1);
+  kill_server(3);
+  start_server(1);
+  world.run_for(2s);
+  proposals.clear();
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[0].grants.clear_copies();
+  fill_target();
+  commit_epoch(0, 1, {0, 1});
+  ASSERT_TRUE(wait_until_image_is_deleted(1));
+  EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
+}
+
+// The survivor has not read its block, so its release says nothing of what the first source has
+// replaced.
+TEST_F(UncommittedOverwriteTest, FullTargetKeepsTheImageOfAnotherSourcesCopy) {
+  overwrite_block_that_the_peer_has_lost();
+  begin_copy_of_uncommitted_write();
+  scrub_options.interval = 24h;
+  fail_over_to_survivor();
+  world.run_for(30s);
+  begin_slow_copy(2, 1);
+  EXPECT_FALSE(get_table(1).release_image_for_space(
+      kVolumeId, {.node_id = NodeId(servers[2].member.node_id()), .is_peer_lost = true}));
+  EXPECT_EQ(read_image_block(1), 'a');
 }
 
 // Node 2 is a cached copy with 'a'. The source has lost that block, written its neighbor and
@@ -602,23 +688,22 @@ class UnidentifiedBlockTest : public LastResortTargetTest {
   }
 };
 
-TEST_F(UnidentifiedBlockTest, IsSetAsideBeforeAnErrorMarkerReplacesIt) {
+TEST_F(UnidentifiedBlockTest, IsRetainedBeforeAnErrorMarkerReplacesIt) {
   lose_block_and_checksum();
   remirror(0, 2);
   EXPECT_EQ(read_value(writer_, kSecondBlock), 'n');
   world.run_for(60s);
-  EXPECT_EQ(read_set_aside_block(2), 'a');
+  EXPECT_EQ(read_image_block(2), 'a');
   ASSERT_TRUE(write_value(writer_, kFirstBlock, 'r'));
   world.run_for(10s);
-  EXPECT_EQ(read_set_aside_block(2), std::nullopt);
+  EXPECT_EQ(read_image_block(2), std::nullopt);
 }
 
-TEST_F(UnidentifiedBlockTest, StaysSetAsideIfThePairRejoinsWithTheBadBlock) {
+TEST_F(UnidentifiedBlockTest, StaysRetainedIfThePairRejoinsWithTheBadBlock) {
   lose_block_and_checksum();
   world.run_for(2s);
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, 64 * kKiB);
-  ASSERT_TRUE(world.run_until(
-      [&] { return get_table(2).get_set_aside_copies().find_copy(kVolumeId) != nullptr; }, 30s));
+  ASSERT_TRUE(world.run_until([&] { return !list_images(2).empty(); }, 30s));
   servers[0].grants.clear_copies();
   start_server(1);
   ASSERT_TRUE(world.run_until([&] { return find_replica(1) != nullptr; }, 30s));
@@ -627,24 +712,25 @@ TEST_F(UnidentifiedBlockTest, StaysSetAsideIfThePairRejoinsWithTheBadBlock) {
   ASSERT_TRUE(world.run_until([&] { return find_replica(0)->is_paired(); }, 30s));
   world.run_for(60s);
   ASSERT_EQ(find_replica(0)->get_bad_block_count(), 1);
-  EXPECT_EQ(read_set_aside_block(2), 'a');
+  EXPECT_EQ(read_image_block(2), 'a');
   // As from a mirror that has not read its own block yet.
-  get_table(2).record_set_aside_release(kVolumeId, NodeId(servers[1].member.node_id()), true);
-  EXPECT_EQ(read_set_aside_block(2), 'a');
+  get_table(2).record_member_report(*list_images(2).at(0), NodeId(servers[1].member.node_id()),
+                                    {.is_usable = true, .is_whole = true});
+  EXPECT_EQ(read_image_block(2), 'a');
   ASSERT_TRUE(write_value(writer_, kFirstBlock, 'r'));
   world.run_for(60s);
-  EXPECT_EQ(read_set_aside_block(2), std::nullopt);
+  EXPECT_EQ(read_image_block(2), std::nullopt);
 }
 
-TEST_F(UnidentifiedBlockTest, IsNotSetAsideIfTheChecksumShowsThatItIsOutdated) {
+TEST_F(UnidentifiedBlockTest, IsNotRetainedIfTheChecksumShowsThatItIsOutdated) {
   restart_source_after_write(kFirstBlock);
   corrupt_blocks(0, 'n');
   remirror(0, 2);
   ASSERT_EQ(find_replica(2)->get_bad_block_count(), 1);
-  EXPECT_EQ(read_set_aside_block(2), std::nullopt);
+  EXPECT_EQ(read_image_block(2), std::nullopt);
 }
 
-TEST_F(UnidentifiedBlockTest, CopyWaitsForTheSpaceToSetItAside) {
+TEST_F(UnidentifiedBlockTest, CopyWaitsForTheSpaceForAnImage) {
   lose_block_and_checksum();
   Store& store = *servers[2].shard->get_store();
   ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes() - kVolumeSize, "").ok());
@@ -652,39 +738,39 @@ TEST_F(UnidentifiedBlockTest, CopyWaitsForTheSpaceToSetItAside) {
   EXPECT_FALSE(has_proposal(pb::Proposal::CUTOVER));
   store.delete_replica(kFillerId);
   remirror(0, 2);
-  EXPECT_EQ(read_set_aside_block(2), 'a');
+  EXPECT_EQ(read_image_block(2), 'a');
 }
 
-TEST_F(UnidentifiedBlockTest, CopyThatIsSetAsideAlreadyNeedsNoMoreSpace) {
+TEST_F(UnidentifiedBlockTest, ExistingImageNeedsNoMoreSpace) {
   lose_block_and_checksum();
   begin_slow_copy(0, 2);
-  ASSERT_EQ(read_set_aside_block(2), 'a');
+  ASSERT_EQ(read_image_block(2), 'a');
   Store& store = *servers[2].shard->get_store();
   ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes() - kChunkSize, "").ok());
-  EXPECT_TRUE(get_table(2).set_replica_aside(*find_replica(2)).ok());
+  world.get_fabric().reset_connections(get_host(2));
   remirror(0, 2);
-  EXPECT_EQ(read_set_aside_block(2), 'a');
+  EXPECT_EQ(read_image_block(2), 'a');
 }
 
-TEST_F(UnidentifiedBlockTest, StandbyIsSetAsideUntilBothMembersHaveNoBadBlock) {
+TEST_F(UnidentifiedBlockTest, StandbyIsRetainedUntilBothMembersHaveNoBadBlock) {
   lose_block_and_checksum_on_both_members();
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
   world.run_for(60s);
   ASSERT_TRUE(find_replica(2)->get_record().is_standby());
-  EXPECT_EQ(read_set_aside_block(2), 'a');
+  EXPECT_EQ(read_image_block(2), 'a');
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'r'));
   kill_server(2);
   start_server(2);
   world.run_for(60s);
-  EXPECT_EQ(read_set_aside_block(2), 'a');
-  EXPECT_EQ(get_table(2).get_set_aside_copies().get_copies().size(), 1);
+  EXPECT_EQ(read_image_block(2), 'a');
+  EXPECT_EQ(list_images(2).size(), 1);
   ASSERT_TRUE(write_value(writer_, kFirstBlock, 'r'));
   world.run_for(60s);
   ASSERT_TRUE(find_replica(2)->get_record().is_standby());
-  EXPECT_EQ(read_set_aside_block(2), std::nullopt);
+  EXPECT_EQ(read_image_block(2), std::nullopt);
 }
 
-TEST_F(UnidentifiedBlockTest, CopyThatIsSetAsideOutlivesTheEvictionOfItsStandby) {
+TEST_F(UnidentifiedBlockTest, ImageOutlivesTheEvictionOfItsStandby) {
   lose_block_and_checksum_on_both_members();
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
   world.run_for(60s);
@@ -692,26 +778,26 @@ TEST_F(UnidentifiedBlockTest, CopyThatIsSetAsideOutlivesTheEvictionOfItsStandby)
   world.run_for(1s);
   get_table(2).evict_candidate(kVolumeId);
   ASSERT_EQ(find_replica(2), nullptr);
-  EXPECT_EQ(read_set_aside_block(2), 'a');
+  EXPECT_EQ(read_image_block(2), 'a');
   ASSERT_TRUE(write_value(writer_, kFirstBlock, 'r'));
   world.run_for(60s);
   EXPECT_EQ(get_table(2).get_space().compute_reserved_bytes(), 0);
 }
 
-TEST_F(UnidentifiedBlockTest, DiscardedCopyOfAStandbyIsNotSetAsideAgain) {
+TEST_F(UnidentifiedBlockTest, DiscardedCopyOfAStandbyIsNotRetainedAgain) {
   lose_block_and_checksum_on_both_members();
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
   world.run_for(60s);
-  ASSERT_EQ(read_set_aside_block(2), 'a');
-  get_table(2).discard_set_aside_copy(kVolumeId);
+  ASSERT_EQ(read_image_block(2), 'a');
+  discard_image(2);
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'r'));
   kill_server(0);
   start_server(0);
   world.run_for(60s);
-  EXPECT_EQ(read_set_aside_block(2), std::nullopt);
+  EXPECT_EQ(read_image_block(2), std::nullopt);
 }
 
-TEST_F(UnidentifiedBlockTest, StandbyWithoutTheSpaceToSetItAsideRefusesTheMarker) {
+TEST_F(UnidentifiedBlockTest, StandbyWithoutTheSpaceForAnImageRefusesTheMarker) {
   lose_block_and_checksum_on_both_members();
   Store& store = *servers[2].shard->get_store();
   ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes() - kVolumeSize / 2, "").ok());
@@ -726,7 +812,7 @@ TEST_F(UnidentifiedBlockTest, StandbyWithoutTheSpaceToSetItAsideRefusesTheMarker
   store.delete_replica(kFillerId);
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
   world.run_for(30s);
-  EXPECT_EQ(read_set_aside_block(2), 'a');
+  EXPECT_EQ(read_image_block(2), 'a');
 }
 
 // The restart of the source makes it send the whole chunk, in pieces.
@@ -746,15 +832,10 @@ TEST_F(LastResortTargetTest, CopyThatStopsInsideAChunkLeavesItsLastBlock) {
   start_server(0);
   remove_peer(0);
   begin_slow_copy(0, 1);
-  auto value = std::make_shared<char>();
-  servers[1].shard->get_store()->read(kVolumeId, kLastBlock, [value](const ReadResult& content) {
-    *value = content.data.as_string_view().front();
-  });
-  world.run_for(100ms);
-  EXPECT_EQ(*value, 'z');
+  EXPECT_EQ(read_image_block(1, kLastBlock), 'z');
 }
 
-TEST_F(LastResortTargetTest, CopyWithLaterWritesIsSetAsideUntilItIsDiscarded) {
+TEST_F(LastResortTargetTest, CopyWithLaterWritesIsRetainedUntilItIsDiscarded) {
   strand_write_on_mirror();
   remirror(0, 2);
   kill_server(2);
@@ -767,15 +848,15 @@ TEST_F(LastResortTargetTest, CopyWithLaterWritesIsSetAsideUntilItIsDiscarded) {
   kill_server(1);
   start_server(1);
   world.run_for(2s);
-  EXPECT_EQ(read_set_aside_block(1), 'b');
+  EXPECT_EQ(read_image_block(1), 'b');
 
-  get_table(1).discard_set_aside_copy(kVolumeId);
+  discard_image(1);
   world.run_for(1s);
   EXPECT_EQ(get_table(1).get_space().compute_reserved_bytes(), kVolumeSize);
   EXPECT_EQ(read_value(successor, kFirstBlock), 'c');
 }
 
-TEST_F(LastResortTargetTest, RepeatedDiscardOfAFormerMemberLeavesTheCopyThatIsSetAside) {
+TEST_F(LastResortTargetTest, RepeatedDiscardOfAFormerMemberLeavesTheImage) {
   strand_write_on_mirror();
   remirror(0, 2);
   kill_server(2);
@@ -801,12 +882,12 @@ TEST_F(LastResortTargetTest, RepeatedDiscardOfAFormerMemberLeavesTheCopyThatIsSe
   reporter.discard_listed_copy(former_member);
   EXPECT_EQ(find_replica(1), nullptr);
   reporter.discard_listed_copy(former_member);
-  ASSERT_EQ(read_set_aside_block(1), 'b');
+  ASSERT_EQ(read_image_block(1), 'b');
   reporter.discard_listed_copy(get_listed_copy());
-  EXPECT_EQ(read_set_aside_block(1), std::nullopt);
+  EXPECT_EQ(read_image_block(1), std::nullopt);
 }
 
-TEST_F(LastResortTargetTest, CopyThatIsSetAsideOutlivesTheReplicaButNotTheVolume) {
+TEST_F(LastResortTargetTest, ImageOutlivesTheReplicaButNotTheVolume) {
   strand_write_on_mirror();
   remirror(0, 2);
   kill_server(2);
@@ -818,7 +899,7 @@ TEST_F(LastResortTargetTest, CopyThatIsSetAsideOutlivesTheReplicaButNotTheVolume
   world.run_for(5s);
   get_table(1).evict_candidate(kVolumeId);
   ASSERT_EQ(find_replica(1), nullptr);
-  EXPECT_EQ(read_set_aside_block(1), 'b');
+  EXPECT_EQ(read_image_block(1), 'b');
   config.set_is_deleted(true);
   commit_epoch(0, 3, {0, 3});
   EXPECT_TRUE(
@@ -829,7 +910,7 @@ TEST_F(LastResortTargetTest, CopyThatIsSetAsideOutlivesTheReplicaButNotTheVolume
 TEST_F(LastResortTargetTest, StaleMemberIsRebuiltInPlace) {
   make_mirror_stale();
   remirror(0, 1);
-  EXPECT_EQ(read_set_aside_block(1), std::nullopt);
+  EXPECT_EQ(read_image_block(1), std::nullopt);
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'd'));
   kill_server(0);
   commit_epoch(1, 0, {1});
@@ -860,7 +941,7 @@ TEST_F(LastResortTargetTest, RebuiltMemberOutlivesASourceThatDiesBeforeTheCutove
   EXPECT_EQ(read_value(writer_, kFirstBlock), 'b');
 }
 
-TEST_F(LastResortTargetTest, StaleMemberOfAnotherHistoryIsSetAsideFirst) {
+TEST_F(LastResortTargetTest, StaleMemberOfAnotherHistoryIsRetainedFirst) {
   strand_write_on_mirror();
   config.set_history_id(config.epoch() + 1);
   force_new_attachment({});
@@ -869,10 +950,10 @@ TEST_F(LastResortTargetTest, StaleMemberOfAnotherHistoryIsSetAsideFirst) {
   remirror(0, 1);
   commit_epoch(1, 0, {0, 1});
   EXPECT_EQ(read_value(open_client(), kFirstBlock), 'a');
-  EXPECT_EQ(read_set_aside_block(1), 'b');
+  EXPECT_EQ(read_image_block(1), 'b');
 }
 
-TEST_F(LastResortTargetTest, CopyThatIsSetAsideSuppliesABlockToTheSource) {
+TEST_F(LastResortTargetTest, ImageSuppliesABlockToTheSource) {
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'z'));
   world.run_for(10s);
   strand_write_on_mirror();
@@ -882,11 +963,11 @@ TEST_F(LastResortTargetTest, CopyThatIsSetAsideSuppliesABlockToTheSource) {
   world.run_for(10s);
   corrupt_blocks(0, 'z');
   remirror(0, 1);
-  ASSERT_EQ(read_set_aside_block(1), 'b');
+  ASSERT_EQ(read_image_block(1), 'b');
   EXPECT_EQ(read_value(open_client(), kSecondBlock), 'z');
 }
 
-TEST_F(LastResortTargetTest, ServerWithOnlyACopyThatIsSetAsideSuppliesABlock) {
+TEST_F(LastResortTargetTest, ServerWithOnlyAnImageSuppliesABlock) {
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'z'));
   world.run_for(10s);
   strand_write_on_mirror();
@@ -908,10 +989,10 @@ TEST_F(LastResortTargetTest, ServerWithOnlyACopyThatIsSetAsideSuppliesABlock) {
 }
 
 // The parameter is the index of the primary.
-class SetAsideBesideMemberTest : public LastResortTargetTest,
-                                 public testing::WithParamInterface<std::size_t> {};
+class ImageBesideMemberTest : public LastResortTargetTest,
+                              public testing::WithParamInterface<std::size_t> {};
 
-TEST_P(SetAsideBesideMemberTest, SuppliesABlockThatBothMembersHaveLost) {
+TEST_P(ImageBesideMemberTest, SuppliesABlockThatBothMembersHaveLost) {
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'z'));
   world.run_for(10s);
   strand_write_on_mirror();
@@ -935,7 +1016,7 @@ TEST_P(SetAsideBesideMemberTest, SuppliesABlockThatBothMembersHaveLost) {
   EXPECT_EQ(read_value(open_client(), kSecondBlock), 'z');
 }
 
-INSTANTIATE_TEST_SUITE_P(Primary, SetAsideBesideMemberTest, testing::Values(0, 1));
+INSTANTIATE_TEST_SUITE_P(Primary, ImageBesideMemberTest, testing::Values(0, 1));
 
 TEST_F(LastResortTargetTest, ReadAfterAPromotionWaitsForACopyOfTheEarlierHistory) {
   ASSERT_TRUE(write_value(writer_, kSecondBlock, 'z'));
@@ -955,18 +1036,18 @@ TEST_F(LastResortTargetTest, ReadAfterAPromotionWaitsForACopyOfTheEarlierHistory
   EXPECT_EQ((**read)->as_string_view().front(), 'z');
 }
 
-// The parameter is the time in microseconds from setting the copy aside to the power loss.
-class InterruptedSetAsideTest : public LastResortTargetTest,
-                                public testing::WithParamInterface<int> {};
+// The parameter is the time in microseconds from the retention to the power loss.
+class InterruptedRetentionTest : public LastResortTargetTest,
+                                 public testing::WithParamInterface<int> {};
 
-TEST_P(InterruptedSetAsideTest, PowerLossLeavesExactlyOneCopy) {
+TEST_P(InterruptedRetentionTest, PowerLossLeavesExactlyOneCopy) {
   strand_write_on_mirror();
   remirror(0, 2);
   kill_server(2);
   start_server(1);
   world.run_for(2s);
   grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
-  const auto count_copies = [&] { return get_table(1).get_set_aside_copies().get_copies().size(); };
+  const auto count_copies = [&] { return list_images(1).size(); };
   ASSERT_TRUE(world.run_until([&] { return count_copies() == 1; }, 10s));
   world.run_for(std::chrono::microseconds(GetParam()));
   kill_server(1);
@@ -975,10 +1056,10 @@ TEST_P(InterruptedSetAsideTest, PowerLossLeavesExactlyOneCopy) {
   if (has_proposal(pb::Proposal::UNSEAL)) commit_epoch(0, 2, {0});
   remirror(0, 1);
   EXPECT_EQ(count_copies(), 1);
-  EXPECT_EQ(read_set_aside_block(1), 'b');
+  EXPECT_EQ(read_image_block(1), 'b');
 }
 
-INSTANTIATE_TEST_SUITE_P(Delay, InterruptedSetAsideTest, testing::Range(0, 2000, 100));
+INSTANTIATE_TEST_SUITE_P(Delay, InterruptedRetentionTest, testing::Range(0, 2000, 100));
 
 }  // namespace
 }  // namespace bulkhead

@@ -56,7 +56,7 @@ class NodeTest : public testing::Test, public ScriptedZone {
   void remove_and_discard_mirror() {
     commit_epoch(0, 2, {1});
     world.run_for(1s);
-    servers[1].shard->get_node()->get_replicas().discard_kept_copy(find_replica(1)->get_id());
+    servers[1].shard->get_node()->get_replicas().discard_kept_copy(*find_replica(1));
     world.run_for(1s);
   }
   void roll_back_server(std::size_t index, const sim::Medium::Image& old_disk) {

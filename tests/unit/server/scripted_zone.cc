@@ -295,4 +295,8 @@ std::optional<char> ScriptedZone::read_value(AttachedVolume& volume, ByteRange r
   return data.front();
 }
 
+std::vector<Replica*> ScriptedZone::list_images(std::size_t index) {
+  return servers.at(index).shard->get_node()->get_replicas().get_images().list_images(kVolumeId);
+}
+
 }  // namespace bulkhead

@@ -66,6 +66,8 @@ class ScriptedZone {
   sim::Process& get_placement() { return placement_; }
   static std::string get_host(std::size_t index) { return "server-" + std::to_string(index); }
   Replica* find_replica(std::size_t index);
+  // The retained images of the volume, newest first.
+  std::vector<Replica*> list_images(std::size_t index);
   // Whether the node runs, and holds at most a cached copy of the volume.
   bool is_released(std::size_t index);
 

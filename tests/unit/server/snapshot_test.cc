@@ -460,7 +460,7 @@ TEST_F(LastSnapshotHolderTest, KeepsItThroughEvictionsAndARestartWhenTheCopyIsAb
   create_pair(1, 0, get_store(1).get_free_bytes() + kChunkSize);
   world.run_for(30s);
   ASSERT_FALSE(is_released(1));
-  EXPECT_TRUE(find_replica(1)->is_former_member());
+  EXPECT_EQ(list_images(1).size(), 1);
   replace_peer(2, 3, pb::CopyGrant::REMIRROR);
   set_snapshot_rate(kGiB);
   for (const std::size_t index : {2, 3}) expect_snapshot_on(index);
@@ -474,42 +474,41 @@ TEST_F(LastSnapshotHolderTest, IsReportedAsKeptDuringAndAfterAnAbandonedCopy) {
     pb::Heartbeat heartbeat;
     reporter.fill_heartbeat(heartbeat);
     ASSERT_EQ(heartbeat.kept_copies_size(), 1);
-    EXPECT_EQ(heartbeat.kept_copies(0).reason(), pb::KeptCopy::SNAPSHOTS_ONLY);
+    EXPECT_EQ(heartbeat.kept_copies(0).reason(), pb::KeptCopy::MISSING_BLOCKS);
+    EXPECT_TRUE(heartbeat.kept_copies(0).is_set_aside());
   };
   start_slow_copy();
   ASSERT_EQ(find_replica(1)->get_role(), ReplicaRole::kCandidate);
   expect_report();
   world.run_for(30s);
-  ASSERT_TRUE(find_replica(1)->is_former_member());
+  ASSERT_FALSE(find_replica(1)->is_cached());
   expect_report();
 }
 
 TEST_F(LastSnapshotHolderTest, TakesASecondCopyAfterAnAbandonedOne) {
   start_slow_copy();
   world.run_for(30s);
-  ASSERT_TRUE(find_replica(1)->is_former_member());
+  ASSERT_FALSE(find_replica(1)->is_cached());
   replace_peer(2, 1, pb::CopyGrant::REMIRROR);
   for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kChunkSize)
     EXPECT_EQ(read_stored(1, kVolumeId, {offset, kBlockSize}), 'd');
   expect_snapshot_on(1);
 }
 
-// A known issue: the copy is repeated in vain, also once the source has the snapshot.
-TEST_F(LastSnapshotHolderTest, HandsItOverFirstAndIsExpectedToStayFull) {
+TEST_F(LastSnapshotHolderTest, HandsItOverFirstIfItHasNoSpaceForBoth) {
   create_pair(1, 0, get_store(1).get_free_bytes());
   grant_copy(2, 1, pb::CopyGrant::REMIRROR, kGiB);
   world.run_for(5s);
   EXPECT_FALSE(has_proposal(pb::Proposal::CUTOVER));
-  const std::uint64_t copied_bytes = servers[2].report.copied_bytes_total();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(copied_bytes, kVolumeSize), "copied_bytes");
+  EXPECT_LE(servers[2].report.copied_bytes_total(), kVolumeSize);
   servers[2].grants.clear_copies();
   commit_epoch(2, 0, {1, 2});  // Lifts the seal of the failed copy.
   set_snapshot_rate(kGiB);
   expect_snapshot_on(2);
-  world.run_for(2s);
-  grant_copy(2, 1, pb::CopyGrant::REMIRROR, kGiB);
-  const bool is_copied = wait_for_proposal(pb::Proposal::CUTOVER);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_copied), "is_copied");
+  // The source has not heard that its last write is committed.
+  remove_peer(2);
+  replace_peer(2, 1, pb::CopyGrant::REMIRROR);
+  EXPECT_EQ(read_stored(1, kVolumeId, kSecond), 'd');
 }
 
 TEST_F(ServerSnapshotTest, AbandonedCopyLeavesTheSecondCopyOfASnapshot) {

@@ -1,0 +1,61 @@
+# A copy retains an image instead of sparing blocks
+
+## The problem
+
+A re-mirror may have to use a server whose replica is still kept. Version 0.4.0 let the copy overwrite that replica in place, and four mechanisms each
+protected a part of it: `KeptBlocks` with marks and deferred clearing, a preserved head, set-aside clones, and `has_needed_snapshots`. Each had been added to fix a loss
+that the others allowed, and 24 entries of this journal concern them.
+
+The last loss needed bit rot on only one server. The primary's block rotted, a write to it was never acknowledged and rotted too, and the next copy went to the former mirror. The target
+judged its intact block by the checksum of the unacknowledged write, and replaced it with an error marker. In a second form the block was set aside as a clone, which has no
+versions, so no repair found it. In a third, the acknowledged content was zeros, which no rule counted as content.
+
+## The rule
+
+A copy never changes data that has not been released. The target first retains an immutable image, and its replica is then an ordinary candidate. The image is a `Replica`
+with the role of a former member, so polls, evidence, repairs, disposal, status and export need no second implementation.
+
+`spec/images.pml` has 5.2 million states, and six wrong variants fail, among them the old reuse in place.
+
+## Options for storing the image
+
+| Option | Result |
+|---|---|
+| A reserved clone, as for set-aside copies | Takes the volume's size again, and has neither versions nor marks |
+| An unreserved clone | The store takes it for evictable. A trim of another volume then aborted the server on a full disk |
+| A hidden snapshot, with a description elsewhere | The marks and up to 1,024 uncommitted ranges fit no metadata field. It dies with its replica, and takes one of 255 slots |
+| **One log record that creates a read-only clone and copies the replica's entry** | Chosen. About 70 lines in the store. Deleted snapshots with clones already had the right accounting |
+
+An image counts 1 MiB, like an unreserved replica, because the manifest's size relies on that.
+
+Snapshots stay with the replica, which a copy does not change. Giving the image its own would have meant a second set to plan, delete and repair.
+
+## Reaching an image on a member's node
+
+A member ignores what its peer sends as a former member, and 0.4.0 would take a poll from its peer for a sync. The poll therefore has no config, which every release answers with a
+refusal that describes its replica. The node reaches its own image through a link to itself. A direct call was the first plan, and would have needed a second path in the poller and the repairer.
+
+## Wrong guesses
+
+- **"The image is released like the former member."** A delta copy starts an audit of hours, during which the image would pin every write on the new member. The audit
+  cannot find a block that the image has and its replica lacks, so an image on a member's node waits only for marks.
+- **"A full target is fine once the copy is complete."** The simulator found a deadlock in 1 of 2,000 seeds with bad blocks. A mark lay on a chunk that the member shared with the image, so the
+  repair needed space, and the image waited for the repair. The copy now gives the member its own row for each marked block.
+- **"Snapshots are held as long as the image."** An image with later writes then kept an idle candidate's reservation until an operator came: 4 of 2,000 seeds. They are held until both members have them.
+- **"Only the first source may release an image for space."** That stalled the survivor's copy onto a full target that had refused the first source. The restriction now starts with the first uncommitted write that the target stores.
+
+These last rules need two stored flags. `has_replaced_blocks` marks an image that holds a block which nothing identifies, so that any bad block keeps it. `is_continued` says that one source's release
+suffices when space is short. No existing field distinguishes either case after a restart.
+
+## What it costs
+
+| Target of last resort | Free space needed in 0.4.0 | Now |
+|---|---|---|
+| Former member; the source has uncommitted writes | Their chunks, or the whole delta after an interruption | The whole delta and 1 MiB |
+| Former member; the source lacks blocks | None | The whole delta and 1 MiB |
+| Later writes, another history, or a stale member that must be kept | The volume's size and its stored bytes | Its stored bytes and 1 MiB |
+| Standby before a marker without a checksum | Twice its size and its stored bytes | Its size, later changes and 1 MiB |
+
+The first two rows are worse. They apply only while the source's peer is silent and no other server has room.
+
+A primary of 0.4.0 does not ask its peer's image by versions, so a block that only such a request finds stays unreadable until that server is upgraded.
