@@ -44,6 +44,9 @@ class DurabilityChecker {
   // this record for an operator. Any other such copy is leaked space.
   [[nodiscard]] bool may_keep_copy(const ServerHost& server, const pb::ReplicaRecord& record,
                                    bool has_later_writes) const;
+  [[nodiscard]] bool has_acknowledged_write(VolumeId pair_id) const {
+    return paired_times_.contains(pair_id) && paired_times_.at(pair_id) > Duration::zero();
+  }
   [[nodiscard]] std::uint64_t get_audit_count() const { return audit_count_; }
 
  private:

@@ -15,7 +15,10 @@ using namespace std::chrono_literals;
 }  // namespace
 
 ZoneOperator::ZoneOperator(Workload& workload, DiskDamager& damager)
-    : world_(workload.world), zone_(workload.zone), damager_(damager) {}
+    : world_(workload.world),
+      zone_(workload.zone),
+      durability_(workload.durability),
+      damager_(damager) {}
 
 void ZoneOperator::take_out_of_service(const Host& server, pb::SetServerMode::Mode mode,
                                        std::function<void(Callback undo)> on_done) {
@@ -88,6 +91,8 @@ void ZoneOperator::begin_cleanup() {
   }
   if (is_victim_lost_) world_.schedule(10s, [this] { remove_awaited_victim(); });
   if (was_restored) world_.schedule(30s, [this] { repeat_lost_promotions(); });
+  if (was_restored && damager_.get_victim().is_damaged())
+    world_.schedule(2min, [this] { promote_unwritten_volumes(); });
   // A delayed duplicate of a drain call may take effect after the call that ended the drain.
   world_.schedule(10s, [this] {
     for (const Host* server : drained_servers_) {
@@ -172,6 +177,23 @@ void ZoneOperator::repeat_lost_promotions() {
         if (config.primary().server_name() == server->get_name() &&
             find_operation(config, pb::VolumeOperation::kPromotion) != nullptr &&
             config.history_id() != replica.get_history().get_id()) {
+          promote_replica(*server, replica);
+        }
+      }
+    }
+  }
+}
+
+// A rebuild cannot tell a member that has missed a volume's create from one with an old disk. If
+// the other member is the victim, neither is trusted, and the README asks for a promotion.
+void ZoneOperator::promote_unwritten_volumes() {
+  world_.schedule(30s, [this] { promote_unwritten_volumes(); });
+  for (const auto& server : zone_.get_servers()) {
+    for (const Shard* shard : server->list_shards()) {
+      for (const auto& [id, replica] : shard->get_node()->get_replicas().get_replicas()) {
+        if (replica.is_member() && replica.get_record().is_suspect() &&
+            replica.get_peer().server_name() == damager_.get_victim().get_name() &&
+            !durability_.has_acknowledged_write(get_volume_id(id))) {
           promote_replica(*server, replica);
         }
       }

@@ -46,6 +46,7 @@ class ZoneOperator {
                        std::function<void()> on_done);
   void promote_replica(const ServerHost& server, const Replica& replica);
   void repeat_lost_promotions();
+  void promote_unwritten_volumes();
   void remove_lost_victim();
   void remove_awaited_victim();
   void add_capacity();
@@ -54,6 +55,7 @@ class ZoneOperator {
 
   World& world_;
   Zone& zone_;
+  const DurabilityChecker& durability_;
   DiskDamager& damager_;
   std::vector<const Host*> drained_servers_;
   bool is_changing_mode_ = false;
