@@ -38,8 +38,12 @@ std::optional<Violation> find_outdated_report(const Zone& zone) {
   if (scheduler == nullptr) return Violation{"outdated_report", "no placement service leads"};
   for (const placement::Node& node : scheduler->get_zone().get_nodes()) {
     if (!node.is_reporting) continue;
-    const Shard* shard = zone.get_server(node.id).find_shard(node.id);
-    if (shard == nullptr) continue;
+    // A node with a new disk may report before etcd has its record.
+    const auto shards = zone.list_shards();
+    const auto found = std::ranges::find(
+        shards, node.id, [](const Shard* each) { return each->get_store()->get_node_id(); });
+    if (found == shards.end()) continue;
+    const Shard* shard = *found;
     for (const auto& [volume_id, history] : zone.get_volumes()) {
       const PairId id(history.back().volume_id());
       PairEntries expected;
