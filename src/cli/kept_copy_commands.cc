@@ -181,7 +181,7 @@ CommandList list_kept_copy_commands() {
            "volume promote a/db --from a-server-2 --accept-data-loss", parameters},
           promote_copy),
       make_api_command({"volume discard-copy", "Delete a copy that a former member has kept",
-                        "volume discard-copy a/db --from a-server-2 --epoch 3 --last-sequence 512 "
+                        "volume discard-copy db --from a-server-2 --epoch 3 --last-sequence 9 "
                         "--accept-data-loss",
                         discard_parameters},
                        discard_copy),
