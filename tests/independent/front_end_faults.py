@@ -42,9 +42,7 @@ def upgrade_agents(testbed: Testbed) -> None:
     """It is not recorded as a disruption, because no connection may close."""
     testbed.record.fault_names.append("agent_upgrade")
     log_event("upgrade the agents")
-    cluster = testbed.cluster
-    cluster.run_program("dev", "restart", "--dir", str(cluster.directory), *AGENTS,
-                        program=cluster.upgraded_programs.get(AGENTS[0]))
+    testbed.cluster.run_dev("restart", *AGENTS)
 
 
 def run_vhost_user_episode(testbed: Testbed, generator: random.Random) -> None:
