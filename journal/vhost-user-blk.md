@@ -21,8 +21,11 @@ whenever requests completed out of order. Each request that was taken is either 
 does migrate a guest whose disk is disconnected. An operator who evacuates a host with a dead agent would get a destination that repeats answered
 requests from freed descriptors and drops the stalled one. I first only documented that. Reordering the available ring would fix it, but the device must not
 write there. The used ring's next entries belong to the device, the driver has always read their old content, and they migrate with the guest. So each
-taken request is written there with a mark, and an answer swaps its entry to the front. The list cannot replace the table, because the last store of
-an answer erases the mark before the index moves. A crash within those few instructions, followed by a migration before any agent returns, remains uncovered.
+taken request is written there, and an answer swaps its entry to the front.
+
+My first list marked each entry, and was wrong for a few instructions of every answer. A test that single-steps a child process and recovers from
+each intermediate state shows that. Now the ring's event index gives the list's length, and the moving head is first stored in the front entry's size, so every
+state recovers. The list could then replace the table. The table stays the authority, because it is the protocol's own mechanism and does not rely on how drivers treat the used ring.
 
 **An upgrade replays messages.** The connection keeps the latest message of each kind with its descriptors, and the next process handles them
 again. A saved structure of the device would have needed a second parser, and its own checks.

@@ -3,7 +3,6 @@
 #include <linux/virtio_blk.h>
 
 #include <array>
-#include <limits>
 
 namespace bulkhead::vhost_user {
 namespace {
@@ -18,11 +17,7 @@ constexpr std::uint32_t kMaxBufferCount = 126;
 static_assert(sizeof(virtio_blk_outhdr) == kRequestHeaderSize);
 
 ParsedRequest make_command(Kind kind, std::uint64_t sector, std::uint64_t length) {
-  // An answer states the length and its own byte in 32 bits.
-  const bool is_too_long =
-      kind != Kind::kWriteZeros && length >= std::numeric_limits<std::uint32_t>::max();
-  if (sector > kMaxVolumeSize / kVirtioSectorSize || length % kVirtioSectorSize != 0 ||
-      is_too_long) {
+  if (sector > kMaxVolumeSize / kVirtioSectorSize || length % kVirtioSectorSize != 0) {
     return BlockAnswer::kIoError;
   }
   return VolumeCommand{kind, {sector * kVirtioSectorSize, length}};

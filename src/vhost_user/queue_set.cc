@@ -266,7 +266,9 @@ void QueueSet::answer_request(Queue& queue, const DescriptorChain& chain, BlockA
     return mark_corrupted(queue,
                           absl::InvalidArgumentError("a request has no byte for its status"));
   }
-  queue.ring->answer_request(chain.head, answer == BlockAnswer::kSuccess ? size : 1);
+  queue.ring->answer_request(chain.head, answer == BlockAnswer::kSuccess
+                                             ? std::min<std::uint64_t>(size, kMaxWrittenSize)
+                                             : 1);
   if (!std::exchange(queue.has_unchecked_answers, true)) answered_queues_.push_back(&queue);
 }
 

@@ -1,7 +1,6 @@
 #include "vhost_user/split_ring.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace bulkhead::vhost_user {
 namespace {
@@ -11,13 +10,9 @@ constexpr std::size_t kFlagsPosition = 0;
 constexpr std::size_t kIndexPosition = 1;
 constexpr std::size_t kEntriesPosition = 2;
 
-struct UsedEntry {
-  std::uint32_t head = 0;
-  std::uint32_t written_size = 0;
-};
-constexpr std::size_t kUsedEntryLength = sizeof(UsedEntry) / sizeof(std::uint16_t);
-// With the entry's index, it takes the place of the size in an entry that is not an answer yet.
-constexpr std::uint32_t kInFlightMark = 0xb17e0000;
+constexpr std::size_t kUsedEntryLength = 4;
+// With a head, it takes the place of the first entry's size while that head moves to this entry.
+constexpr std::uint32_t kMovingHeadFlag = kMaxWrittenSize + 1;
 
 template <typename Value>
 Value load_shared(Value& value) {
@@ -51,7 +46,8 @@ Status SplitRing::locate_rings(const QueueAddresses& addresses) {
       find_array<std::uint16_t>(memory_, addresses.available, kEntriesPosition + size_ + 1);
   used_ = find_array<std::uint16_t>(memory_, addresses.used,
                                     kEntriesPosition + size_ * kUsedEntryLength + 1);
-  if (descriptors_.empty() || available_.empty() || used_.empty()) {
+  if (descriptors_.empty() || available_.empty() || used_.empty() ||
+      reinterpret_cast<std::uintptr_t>(used_.data()) % alignof(UsedEntry) != 0) {
     return absl::InvalidArgumentError("a ring is misaligned or outside the guest's memory");
   }
   used_log_address_.reset();
@@ -66,9 +62,15 @@ void SplitRing::recover_requests() {
   used_index_ = checked_used_index_ = available_index_ = load_shared(used_[kIndexPosition]);
   heads_by_index_.resize(size_);
   indexes_by_head_.resize(size_);
-  load_shared(in_flight_.version) != 0 ? recover_from_table() : recover_from_used_ring();
+  const HeadSet listed = read_used_ring();
+  const HeadSet heads = load_shared(in_flight_.version) != 0 ? read_table() : listed;
+  // The list keeps its order, so that writing it again changes nothing.
+  std::erase_if(inherited_heads_, [&](std::uint16_t head) { return !heads[head]; });
+  for (std::uint32_t head = 0; head < size_; ++head) {
+    if (heads[head] && !listed[head]) inherited_heads_.push_back(head);
+  }
   for (const std::uint16_t head : inherited_heads_) add_in_flight(head);
-  std::ranges::reverse(inherited_heads_);
+  store_shared(used_.back(), available_index_);
   store_shared(in_flight_.used_index, used_index_);
   store_shared(in_flight_.entry_count, kMaxQueueSize);
   store_shared(in_flight_.version, 1);
@@ -76,61 +78,57 @@ void SplitRing::recover_requests() {
   log_used_ring();  // The previous server may have died before it logged its last answer.
 }
 
-void SplitRing::recover_from_table() {
+SplitRing::HeadSet SplitRing::read_table() {
   if (load_shared(in_flight_.used_index) != used_index_) {
     const std::uint16_t head = load_shared(in_flight_.last_answered_head);
     store_shared(in_flight_.entries[head % kMaxQueueSize].is_in_flight, 0);
   }
-  std::vector<std::pair<std::uint64_t, std::uint16_t>> inherited;
+  HeadSet heads;
   for (std::uint32_t head = 0; head < size_; ++head) {
-    InFlightTable::Entry& entry = in_flight_.entries[head];
-    if (load_shared(entry.is_in_flight) != 0) {
-      inherited.emplace_back(load_shared(entry.order_number), head);
-    }
+    heads[head] = load_shared(in_flight_.entries[head].is_in_flight) != 0;
   }
-  std::ranges::sort(inherited);
-  for (const auto& [order_number, head] : inherited) inherited_heads_.push_back(head);
+  return heads;
 }
 
-void SplitRing::recover_from_used_ring() {
-  const std::uint16_t end_index = load_shared(available_[kIndexPosition]);
-  for (std::uint16_t index = used_index_; index != end_index && inherited_heads_.size() < size_;
-       ++index) {
-    std::uint16_t* entry = get_used_entry(index);
-    const std::uint16_t head = load_shared(entry[0]);
-    const std::uint32_t size = load_shared(entry[2]) | std::uint32_t{load_shared(entry[3])} << 16;
-    if (size != (kInFlightMark | index) || head >= size_ ||
-        std::ranges::count(inherited_heads_, head) > 0) {
-      return;
-    }
+// Also adds them to `inherited_heads_`.
+SplitRing::HeadSet SplitRing::read_used_ring() {
+  const std::uint16_t taken_count = load_shared(used_.back()) - used_index_;
+  const std::uint16_t published_count = load_shared(available_[kIndexPosition]) - used_index_;
+  HeadSet heads;
+  if (taken_count == 0 || taken_count > published_count || taken_count > size_) return heads;
+  const auto add_head = [&](std::uint32_t head) {
+    if (head >= size_ || heads[head]) return;
+    heads.set(head);
     inherited_heads_.push_back(head);
+  };
+  for (std::uint16_t offset = 0; offset < taken_count; ++offset) {
+    add_head(load_shared(get_used_entry(used_index_ + offset).head));
   }
+  // Without the flag, the result is not a head.
+  add_head(load_shared(get_used_entry(used_index_).written_size) ^ kMovingHeadFlag);
+  return heads;
 }
 
-std::uint16_t* SplitRing::get_used_entry(std::uint16_t index) const {
-  return &used_[kEntriesPosition + index % size_ * kUsedEntryLength];
+SplitRing::UsedEntry& SplitRing::get_used_entry(std::uint16_t index) const {
+  return reinterpret_cast<UsedEntry*>(&used_[kEntriesPosition])[index % size_];
 }
 
+// The driver has read the entry's earlier content, or it would have no descriptor for this request.
 void SplitRing::add_in_flight(std::uint16_t head) {
-  store_shared(in_flight_.entries[head].order_number, next_order_number_++);
   store_shared(in_flight_.entries[head].is_in_flight, 1);
   list_in_flight(available_index_++, head);
 }
 
-// The driver has read the entry's earlier content, or it would have no descriptor for this request.
 void SplitRing::list_in_flight(std::uint16_t index, std::uint16_t head) {
   heads_by_index_[index % size_] = head;
   indexes_by_head_[head] = index;
-  const UsedEntry entry{head, kInFlightMark | index};
-  std::memcpy(get_used_entry(index), &entry, sizeof(entry));
+  store_shared(get_used_entry(index).head, head);
 }
 
 bool SplitRing::has_available_request() {
   if (load_shared(available_[kIndexPosition]) != available_index_) return true;
   if (!has_event_index_) return false;
-  store_shared(used_.back(), available_index_);
-  log_used_ring();
-  // The driver either sees that index, or has published its request.
+  // The driver either sees the event index, or has published its request.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   return load_shared(available_[kIndexPosition]) != available_index_;
 }
@@ -155,14 +153,17 @@ Result<std::optional<DescriptorChain>> SplitRing::take_request(bool takes_new_re
     return make_error(StatusCode::kInvalidArgument, "its descriptor {} is in flight already", head);
   }
   add_in_flight(head);
+  store_shared(used_.back(), available_index_);
   log_used_ring();
   return std::move(chain);
 }
 
 void SplitRing::answer_request(std::uint16_t head, std::uint32_t written_size) {
+  UsedEntry& first = get_used_entry(used_index_);
+  store_shared(first.written_size, kMovingHeadFlag | head);
   list_in_flight(indexes_by_head_[head], heads_by_index_[used_index_ % size_]);
-  const UsedEntry entry{head, written_size};
-  std::memcpy(get_used_entry(used_index_), &entry, sizeof(entry));
+  store_shared(first.head, head);
+  store_shared(first.written_size, written_size);
   store_shared(in_flight_.last_answered_head, head);
   store_shared(used_[kIndexPosition], ++used_index_);
   store_shared(in_flight_.entries[head].is_in_flight, 0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
 #include <vector>
 
@@ -13,9 +14,8 @@ namespace bulkhead::vhost_user {
 struct InFlightTable {
   struct Entry {
     std::uint8_t is_in_flight;
-    std::array<std::uint8_t, 5> padding;
-    std::uint16_t next;
-    std::uint64_t order_number;
+    std::array<std::uint8_t, 15>
+        unused;  // For batches, and for an order that virtio does not need.
   };
 
   std::uint64_t features;
@@ -26,12 +26,14 @@ struct InFlightTable {
   std::array<Entry, kMaxQueueSize> entries;
 };
 
+inline constexpr std::uint32_t kMaxWrittenSize = (1U << 31) - 1;
+
 // The device's side of a virtqueue. After a crash at any instruction, the next ring on the same
 // memory takes each unanswered request again, and no answered one. It does no I/O.
 //
 // QEMU does not migrate the in-flight table, and may migrate a guest while no server is connected.
-// So the used ring's next entries, which the driver does not read yet, list those requests too. A
-// ring with a new table takes them from there. That list is wrong only within answer_request().
+// So the used ring's next entries, which the driver does not read yet, list those requests too, up
+// to its event index. A ring with a new table takes them from there.
 class SplitRing {
  public:
   SplitRing(GuestMemory& memory, InFlightTable& in_flight, std::uint32_t size, bool has_event_index)
@@ -44,6 +46,7 @@ class SplitRing {
   // Returns the requests that an earlier server has not answered, and then new ones if
   // `takes_new_requests`. Once the result is empty, the driver kicks for the next one.
   Result<std::optional<DescriptorChain>> take_request(bool takes_new_requests);
+  // `written_size` is at most kMaxWrittenSize.
   void answer_request(std::uint16_t head, std::uint32_t written_size);
   // Whether the driver wants an interrupt for the answers since the previous call.
   bool check_interrupt();
@@ -52,12 +55,18 @@ class SplitRing {
   [[nodiscard]] std::uint16_t get_used_index() const { return used_index_; }
 
  private:
+  struct UsedEntry {
+    std::uint32_t head;
+    std::uint32_t written_size;
+  };
+  using HeadSet = std::bitset<kMaxQueueSize>;
+
   void recover_requests();
-  void recover_from_table();
-  void recover_from_used_ring();
+  HeadSet read_table();
+  HeadSet read_used_ring();
   void add_in_flight(std::uint16_t head);
   void list_in_flight(std::uint16_t index, std::uint16_t head);
-  [[nodiscard]] std::uint16_t* get_used_entry(std::uint16_t index) const;
+  [[nodiscard]] UsedEntry& get_used_entry(std::uint16_t index) const;
   bool has_available_request();
   void log_used_ring();
 
@@ -75,8 +84,7 @@ class SplitRing {
   std::uint16_t available_index_ = 0;  // Of the next new request.
   std::uint16_t used_index_ = 0;
   std::uint16_t checked_used_index_ = 0;
-  std::uint64_t next_order_number_ = 0;
-  std::vector<std::uint16_t> inherited_heads_;  // The oldest is last.
+  std::vector<std::uint16_t> inherited_heads_;
   // A private copy of the used ring's list, in both directions.
   std::vector<std::uint16_t> heads_by_index_;
   std::vector<std::uint16_t> indexes_by_head_;

@@ -55,6 +55,7 @@ TEST_F(GuestMemoryTest, BusErrorElsewhereStillEndsTheProcess) {
   const auto empty_file = create_memory_file(0);
   auto* page = static_cast<volatile char*>(
       ::mmap(nullptr, kKiB, PROT_READ | PROT_WRITE, MAP_SHARED, empty_file->get(), 0));
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_DEATH(*page = 1, "");
 }
 

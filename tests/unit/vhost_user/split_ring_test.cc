@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
 
 #include <set>
 
@@ -43,7 +45,7 @@ TEST_F(SplitRingTest, InvalidRingIsAnError) {
   for (const std::uint32_t size : {0, 3, 2048}) {
     EXPECT_FALSE(SplitRing(memory, *in_flight, size, false).locate_rings(kAddresses).ok());
   }
-  for (const std::uint64_t address : {std::uint64_t{513}, kMemorySize - 8, ~std::uint64_t{1}}) {
+  for (const std::uint64_t address : {std::uint64_t{514}, kMemorySize - 8, ~std::uint64_t{1}}) {
     EXPECT_FALSE(create_ring().locate_rings({.used = address}).ok());
   }
   get_value<std::uint16_t>(kAddresses.available + 2) = kQueueSize + 1;
@@ -122,6 +124,53 @@ RC_GTEST_PROP(SplitRingProperty, EachRequestIsAnsweredOnceThroughCrashes,
     ring.emplace(guest.create_ring());
     taken.clear();
   }
+}
+
+// Returns the requests that a new ring on a copy of `guest` has answered or takes.
+std::multiset<std::uint16_t> list_recovered_heads(FakeGuest& guest, const InFlightTable& table) {
+  FakeGuest copy;
+  std::ranges::copy(guest.get_bytes(), copy.get_bytes().begin());
+  *copy.in_flight = table;
+  std::multiset<std::uint16_t> heads;
+  for (std::uint16_t index = 0; index < copy.get_used_index(); ++index) {
+    heads.insert(copy.get_used_head(index));
+  }
+  SplitRing ring = copy.create_ring();
+  while (const auto chain = ring.take_request(true).value()) heads.insert(chain->head);
+  return heads;
+}
+
+TEST_F(SplitRingTest, CrashAtAnyInstructionLosesAndRepeatsNoRequestAlsoWithoutTheTable) {
+  const auto mapping =
+      memory.map_file(*create_memory_file(sizeof(InFlightTable)), {sizeof(InFlightTable)}).value();
+  auto& table = *reinterpret_cast<InFlightTable*>(mapping->get_bytes().data());
+  const std::multiset<std::uint16_t> heads{2, 4, 5, 7};
+  for (const std::uint16_t head : heads) publish_head(head);
+  SplitRing ring(memory, table, kQueueSize, false);
+  ASSERT_TRUE(ring.locate_rings(kAddresses).ok());
+  const pid_t child = ::fork();
+  if (child == 0) {
+    if (::ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) != 0) ::_exit(1);
+    ::raise(SIGSTOP);
+    for (int count = 0; count < 3; ++count) std::ignore = ring.take_request(true);
+    ring.answer_request(5, 1);
+    std::ignore = ring.take_request(true);
+    for (const std::uint16_t head : {7, 4, 2}) ring.answer_request(head, 1);
+    ::_exit(0);
+  }
+  int status = 0;
+  std::string checked_state;
+  while (::waitpid(child, &status, 0) == child && WIFSTOPPED(status)) {
+    std::string state(get_bytes().begin(), get_bytes().begin() + kDataAddress);
+    state.append(mapping->get_bytes().begin(), mapping->get_bytes().begin() + kDataAddress);
+    if (std::exchange(checked_state, state) != state) {
+      EXPECT_EQ(list_recovered_heads(*this, table), heads);
+      EXPECT_EQ(list_recovered_heads(*this, {}), heads);
+    }
+    ::ptrace(PTRACE_SINGLESTEP, child, nullptr, nullptr);
+  }
+  if (WIFEXITED(status) && WEXITSTATUS(status) == 1) GTEST_SKIP() << "ptrace is not permitted";
+  EXPECT_EQ(get_used_index(), heads.size());
 }
 
 }  // namespace
