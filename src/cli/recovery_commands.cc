@@ -275,8 +275,7 @@ CommandList list_recovery_commands() {
             {"--standby-threshold", kOptional, "SIZE",
              "The least data of a volume that gets one; 0 for the default"},
             {"--witness-timeout", kOptional, "TIME|off",
-             "Release awaited volumes after this time. Only if disks are never restored from "
-             "images"},
+             "Wait for a dead server; only if no disk is ever restored from an image"},
             {"--server-cap", kOptional, "PERCENTAGE", "Of one server's bandwidth, for copies"}}},
           configure_recovery),
       make_api_command(
