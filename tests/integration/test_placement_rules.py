@@ -124,6 +124,40 @@ def test_volumes_spread_over_domains_and_a_domain_is_drained_as_a_whole(start_cl
     assert "has no domain" in cluster.cli.run_failing("domain", "drain", "x", "--zone", "a")
 
 
+def test_zone_spreads_its_volumes_and_standbys_once_it_is_labeled(start_cluster):
+    cluster = start_cluster(
+        servers_per_zone=6, server_capacity="256MiB", set=["placement.rebalance_delay=1s"])
+    configure = ("recovery", "configure", "--zone", "a")
+    cluster.cli.run(*configure, "--rebalancing", "off", "--standby-threshold", "1MiB")
+    names = [cluster.create_volume(f"volume-{index}", 8 * MIB)["name"] for index in range(24)]
+    handles = [connect_nbd(cluster.attach_volume(name)) for name in names]
+    data = generate_data(MIB)
+    for handle in handles:
+        write_range(handle, data)
+
+    servers = cluster.list_processes("server")
+    # The first volume's members share a domain, whichever they are.
+    first_members = get_members(cluster, names[0])
+    servers.sort(key=lambda server: server.name not in first_members)
+    domains = {server.name: f"room-{index // 2}" for index, server in enumerate(servers)}
+    for server in servers:
+        label = f'domain = "{domains[server.name]}"\n'
+        server.config_path.write_text(label + server.config_path.read_text())
+        cluster.restart_processes(server.name)
+    wait_until(lambda: cluster.get_recovery_status()["shared_domain_count"] > 0, "it is reported")
+    for handle in handles:
+        write_range(handle, data)
+    cluster.cli.run(*configure, "--rebalancing", "on")
+
+    def is_spread(name):
+        volume = cluster.get_volume(name)
+        holders = (volume["primary"], volume["mirror"], volume["standby_server"])
+        return {domains.get(holder) for holder in holders} == set(domains.values())
+
+    wait_until(lambda: all(map(is_spread, names)), "all copies are spread", timeout_seconds=120)
+    assert all(handle.pread(len(data), 0) == data for handle in handles)
+
+
 def test_server_list_shows_versions(shared_cluster):
     version = shared_cluster.cli.run("--version")["version"]
     servers = Api.load(shared_cluster.config_path).call("GET", "/v1/zones/a/servers")["servers"]
