@@ -2,6 +2,7 @@
 
 import os
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -86,6 +87,8 @@ class Monitor:
             volume_id: [] for volume_id in initial_listing.volumes}
         # Volume id and server name, for each copy that was seen under way or complete.
         self.copy_targets: set[tuple[str, str]] = set()
+        # The most that the members on one server have stored.
+        self.max_stored_bytes = 0
         self._listing = initial_listing
         self._testbed = testbed
         self._firewall = Firewall(testbed.router_namespace)
@@ -135,6 +138,11 @@ class Monitor:
 
     def _sample_members(self) -> None:
         previous, self._listing = self._listing, self._testbed.api.list_volumes()
+        stored_bytes: Counter[str] = Counter()
+        for volume_id, volume in self._listing.volumes.items():
+            for name in self._listing.get_members(volume_id):
+                stored_bytes[name] += volume["used_bytes"] or 0
+        self.max_stored_bytes = max(self.max_stored_bytes, *stored_bytes.values())
         for volume_id, times in self.move_times.items():
             added = self._listing.get_members(volume_id) - previous.get_members(volume_id)
             times += [self._listing.started_at] * len(added)

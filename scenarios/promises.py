@@ -12,7 +12,7 @@ from scenarios import measures
 from scenarios.operator_api import Listing
 from scenarios.parameters import ZONES
 from scenarios.resources import set_session_niceness
-from scenarios.run import Run
+from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
 from scenarios.testbed import Testbed, wait_for_api
 
 API_P99_LIMIT_MS = 200
@@ -128,8 +128,28 @@ def check_recovery(run: Run) -> None:
         summary = wait_for_api(api.list_servers, "zone a lists its servers")["summary"]
         unhealthy_count = max(summary["degraded_count"] + summary["unavailable_count"], 1)
     run.result.add_check("volumes without full redundancy at the end", unhealthy_count)
-    run.result.add_check("fullest server, % of its capacity", 100 * max(
-        sample.max_server_utilization for sample in run.monitor.zone), "<=", 100)
+    check_space(run)
+
+
+def check_space(run: Run) -> None:
+    """A re-mirror may exceed a server's capacity with its size, for a time, but not with data."""
+    def get_provisioned_percentage() -> float:
+        servers = wait_for_api(run.testbed.api.list_servers, "zone a lists its servers")["servers"]
+        return float(100 * max(
+            server["provisioned_bytes"] / server["capacity_bytes"] for server in servers))
+
+    try:
+        wait_for_api(lambda: get_provisioned_percentage() <= 100, "no server is overcommitted",
+                     RECOVERY_TIMEOUT_SECONDS)
+    except TimeoutError as error:
+        run.record_event(str(error))
+    run.result.add_check("fullest server at the end: provisioned, % of its capacity",
+                         get_provisioned_percentage(), "<=", 100)
+    run.result.add_check("fullest server at any time: stored, % of its capacity",
+                         100 * run.monitor.max_stored_bytes / run.parameters.server_capacity,
+                         "<=", 100)
+    run.result.measures["peak_provisioned_percentage"] = 100 * max(
+        sample.max_server_utilization for sample in run.monitor.zone)
 
 
 def check_disks(run: Run) -> None:
