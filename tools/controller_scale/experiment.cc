@@ -1,15 +1,12 @@
 #include "tools/controller_scale/experiment.h"
 
-#include <unistd.h>
-
 #include <csignal>
-#include <ctime>
-#include <fstream>
 #include <iostream>
 
 #include "dev/polling.h"
 #include "io/wait_for_value.h"
 #include "protocol/placement.pb.h"
+#include "tools/controller_scale/process_meter.h"
 #include "tools/controller_scale/seeding.h"
 
 namespace bulkhead {
@@ -23,7 +20,9 @@ constexpr Duration kLoadDuration = 10s;
 // For a new standby to load the volumes, and for the servers to connect to it.
 constexpr Duration kStandbyStartDuration = 40s;
 constexpr int kConcurrentCreateCount = 2000;
-constexpr std::int64_t kLinkGroupSize = 100;
+constexpr std::int64_t kLinkGroupCount = 25;
+// A real server suspects a link after this long, and probes twice as often.
+constexpr Duration kLinkSuspicionTime = 500ms;
 constexpr int kStartGroupsPerSecond = 10;
 
 template <typename Predicate>
@@ -31,28 +30,6 @@ Status wait_for(const char* condition, Predicate predicate) {
   if (wait_until(kStageTimeout, predicate, 2ms)) return {};
   return make_error(StatusCode::kDeadlineExceeded, "timed out waiting until {}", condition);
 }
-
-double read_cpu_seconds(pid_t pid) {
-  clockid_t clock = 0;
-  timespec time{};
-  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return 0;
-  return to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
-}
-
-double read_main_thread_cpu_seconds(pid_t pid) {
-  std::int64_t nanoseconds = 0;
-  std::ifstream(fmt::format("/proc/{}/schedstat", pid)) >> nanoseconds;
-  return to_seconds(Duration(nanoseconds));
-}
-
-std::uint64_t read_resident_bytes(pid_t pid) {
-  std::uint64_t total_page_count = 0;
-  std::uint64_t resident_page_count = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
-}
-
-double round_to_thousandths(double value) { return std::round(value * 1000) / 1000; }
 
 pb::ControllerRequest make_status_request() {
   pb::ControllerRequest request;
@@ -92,34 +69,69 @@ Experiment::Experiment(ExperimentOptions options, const Supervisor& cluster, Fle
       fleet_(fleet),
       counters_(fleet.get_counters()),
       api_(std::move(api)),
-      client_(*api_.loop, *api_.network, get_leader_options(cluster, Role::kController)),
-      stopped_standby_(cluster.get_layout().region.list_processes(Role::kPlacement).back()) {}
+      client_(*api_.loop, *api_.network, get_leader_options(cluster, Role::kController)) {
+  if (!fleet.has_all_connections())
+    stopped_standby_ = cluster.get_layout().region.list_processes(Role::kPlacement).back();
+}
+
+const std::vector<Experiment::Stage>& Experiment::get_optional_stages() {
+  static const std::vector<Stage> stages{
+      {"create", &Experiment::create_volumes},
+      {"idle", &Experiment::measure_load},
+      {"failover", &Experiment::fail_servers},
+      {"takeover", &Experiment::kill_leader},
+      {"placement_takeover", &Experiment::kill_placement_leader},
+      {"link_cut", &Experiment::cut_links},
+      {"domain_loss", &Experiment::lose_domain},
+      {"domain_and_leader_loss", &Experiment::lose_domain_and_leaders},
+      {"power_blip", &Experiment::restart_servers}};
+  return stages;
+}
+
+std::vector<std::string> Experiment::list_stage_names() {
+  std::vector<std::string> names;
+  for (const auto& [name, function] : get_optional_stages()) names.push_back(name);
+  return names;
+}
 
 Status Experiment::run() {
-  using Stage = std::pair<const char*, Result<Json> (Experiment::*)()>;
   std::vector<Stage> stages{{"seed", &Experiment::seed_volumes},
                             {"cold_start", &Experiment::start_controllers},
                             {"connect", &Experiment::connect_servers},
-                            {"create", &Experiment::create_volumes},
-                            {"idle", &Experiment::measure_load}};
-  for (int index = 0; index < options_.repeat_count; ++index) {
-    stages.emplace_back("failover", &Experiment::fail_servers);
-    stages.emplace_back("takeover", &Experiment::kill_leader);
-    stages.emplace_back("placement_takeover", &Experiment::kill_placement_leader);
+                            {"placement_start", &Experiment::start_placement},
+                            {"standbys", &Experiment::wait_for_standbys}};
+  for (const std::string& name : options_.stages) {
+    stages.push_back(*std::ranges::find(get_optional_stages(), name, &Stage::first));
   }
-  stages.emplace_back("link_cut", &Experiment::cut_links);
-  for (const auto& [name, run_stage] : stages) {
-    const std::int64_t lapse_count = counters_.lease_lapse_count;
-    const std::int64_t promotion_count = counters_.promotion_count;
-    BULKHEAD_ASSIGN_OR_RETURN(figures, (this->*run_stage)());
-    Json result{{"stage", name}};
-    result.update(figures);
-    result["failover_count"] = counters_.promotion_count - promotion_count;
-    result["lease_lapse_count"] = counters_.lease_lapse_count - lapse_count;
-    result["longest_heartbeat_gap_seconds"] =
-        round_to_thousandths(to_seconds(counters_.longest_heartbeat_gap.exchange({})));
-    std::cout << result << std::endl;
+  for (const Stage& stage : stages) BULKHEAD_RETURN_IF_ERROR(run_stage(stage));
+  return {};
+}
+
+Status Experiment::run_stage(const Stage& stage) {
+  const auto read_counts = [this] {
+    return Json{{"failover_count", counters_.promotion_count.load()},
+                {"cutover_count", counters_.cutover_count.load()},
+                {"lease_lapse_count", counters_.lease_lapse_count.load()},
+                {"controller_session_count", counters_.first_lease_count.load()},
+                {"placement_session_count", counters_.first_grant_count.load()},
+                {"report_count", counters_.report_count.load()},
+                {"report_entry_count", counters_.report_entry_count.load()},
+                {"report_bytes", counters_.report_bytes.load()},
+                {"grant_entry_count", counters_.grant_entry_count.load()},
+                {"grant_bytes", counters_.grant_bytes.load()}};
+  };
+  const Json first_counts = read_counts();
+  BULKHEAD_ASSIGN_OR_RETURN(figures, (this->*stage.second)());
+  Json result{{"stage", stage.first}};
+  result.update(figures);
+  const Json last_counts = read_counts();
+  for (const auto& [name, count] : last_counts.items()) {
+    result[name] = count.get<std::int64_t>() - first_counts[name].get<std::int64_t>();
   }
+  result["standby_count"] = counters_.standby_count.load();
+  result["longest_heartbeat_gap_seconds"] =
+      round_to_thousandths(to_seconds(counters_.longest_heartbeat_gap.exchange({})));
+  std::cout << result << std::endl;
   return {};
 }
 
@@ -135,7 +147,8 @@ Status Experiment::start_process(const ProcessSpec& process) {
 Result<Experiment::Json> Experiment::seed_volumes() {
   const ProcessList controllers = cluster_.get_layout().region.list_processes(Role::kController);
   BULKHEAD_RETURN_IF_ERROR(cluster_.stop_processes(controllers, 5s));
-  BULKHEAD_RETURN_IF_ERROR(cluster_.stop_processes({stopped_standby_}, 5s));
+  BULKHEAD_RETURN_IF_ERROR(
+      cluster_.stop_processes(cluster_.get_layout().region.list_processes(Role::kPlacement), 5s));
   const Time start = api_.loop->get_time();
   BULKHEAD_RETURN_IF_ERROR(seed_zone(cluster_, fleet_, options_.server_count, options_.volume_count,
                                      options_.segment_count));
@@ -154,8 +167,7 @@ Result<Experiment::Json> Experiment::start_controllers() {
   return Json{{"seconds", get_seconds_since(start)}};
 }
 
-Result<Experiment::Json> Experiment::connect_servers() {
-  const Time start = api_.loop->get_time();
+void Experiment::start_servers() {
   // The servers share a few threads for their ends of the TLS handshakes, so they start in groups.
   for (std::int64_t count = 0; count < options_.server_count;) {
     count =
@@ -163,11 +175,43 @@ Result<Experiment::Json> Experiment::connect_servers() {
     fleet_.visit_servers(0, count, &SyntheticServer::start);
     std::this_thread::sleep_for(Duration(1s) / kStartGroupsPerSecond);
   }
-  BULKHEAD_RETURN_IF_ERROR(wait_for("all servers are connected", [&] {
+}
+
+Result<Experiment::Json> Experiment::connect_servers() {
+  const Time start = api_.loop->get_time();
+  start_servers();
+  BULKHEAD_RETURN_IF_ERROR(wait_for(
+      "all servers have a lease", [&] { return counters_.leased_count == options_.server_count; }));
+  return Json{{"server_count", options_.server_count}, {"seconds", get_seconds_since(start)}};
+}
+
+// After the servers, or it would replace the standbys of those that start late.
+Result<Experiment::Json> Experiment::start_placement() {
+  const Time start = api_.loop->get_time();
+  for (const ProcessSpec* process : cluster_.get_layout().region.list_processes(Role::kPlacement)) {
+    if (process != stopped_standby_) BULKHEAD_RETURN_IF_ERROR(start_process(*process));
+  }
+  BULKHEAD_RETURN_IF_ERROR(wait_until_connected());
+  return Json{{"seconds", get_seconds_since(start)}};
+}
+
+Status Experiment::wait_until_connected() {
+  return wait_for("all servers are connected", [&] {
     return counters_.leased_count == options_.server_count &&
            counters_.placement_count == options_.server_count;
-  }));
-  return Json{{"server_count", options_.server_count}, {"seconds", get_seconds_since(start)}};
+  });
+}
+
+// Until placement has granted all seeded standbys, or has granted no further one for a while.
+Result<Experiment::Json> Experiment::wait_for_standbys() {
+  const Time start = api_.loop->get_time();
+  const std::int64_t pair_count = sum_pairs(options_.volume_count, options_.segment_count);
+  for (std::int64_t count = 0; count < pair_count; count = counters_.standby_count) {
+    if (!wait_until(
+            kStandbyStartDuration, [&] { return counters_.standby_count > count; }, 100ms))
+      break;
+  }
+  return Json{{"seconds", get_seconds_since(start)}};
 }
 
 Result<Experiment::Json> Experiment::create_volumes() {
@@ -203,54 +247,135 @@ Result<Experiment::Json> Experiment::create_volumes() {
            2 * (sum_pairs(options_.volume_count, options_.segment_count) +
                 sum_pairs(options_.create_count, options_.segment_count));
   }));
+  created_count_ = created_count;
   return Json{{"volume_count", created_count},
               {"seconds", get_seconds_since(start)},
               {"retry_count", retry_count}};
 }
 
 Result<Experiment::Json> Experiment::measure_load() {
+  BULKHEAD_ASSIGN_OR_RETURN(meter, ProcessMeter::start(cluster_));
   std::this_thread::sleep_for(kLoadDuration);
-  std::map<std::string, std::tuple<pid_t, double, double>> processes;
-  for (const Role role : {Role::kController, Role::kPlacement, Role::kEtcd}) {
-    for (const ProcessSpec* process : cluster_.get_layout().region.list_processes(role)) {
-      if (process == stopped_standby_) continue;
-      BULKHEAD_RETURN_IF_ERROR(cluster_.check_running(*process));
-      const pid_t pid = cluster_.find_pid(*process).value_or(0);
-      processes[process->name] = {pid, read_cpu_seconds(pid), read_main_thread_cpu_seconds(pid)};
-    }
+  BULKHEAD_ASSIGN_OR_RETURN(usage, meter.read_usage());
+  return Json{{"usage", usage}};
+}
+
+void Experiment::spread_link_fault(const LinkFault& fault, Duration duration) {
+  const auto start = std::chrono::steady_clock::now();
+  for (std::int64_t group = 0; group < kLinkGroupCount; ++group) {
+    std::this_thread::sleep_until(start + duration * group / kLinkGroupCount);
+    fleet_.visit_servers(options_.server_count * group / kLinkGroupCount,
+                         options_.server_count * (group + 1) / kLinkGroupCount,
+                         [&](SyntheticServer& server) { server.set_link_fault(fault); });
   }
+}
+
+// It degrades half of the zone's volumes. No client relays, so those with a way out are copied.
+Result<Experiment::Json> Experiment::cut_links() {
+  take_phase_times({});
+  BULKHEAD_ASSIGN_OR_RETURN(meter, ProcessMeter::start(cluster_));
+  const Time start = api_.loop->get_time();
+  spread_link_fault({LinkFault::Kind::kLinkCut}, 1s);
   std::this_thread::sleep_for(kLoadDuration);
+  BULKHEAD_ASSIGN_OR_RETURN(usage, meter.read_usage());
+  const Json result{{"phases", take_phase_times(start)}, {"usage", usage}};
+  spread_link_fault({}, 1s);
+  BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
+  return result;
+}
+
+Result<Experiment::Json> Experiment::lose_domain_and_leaders() {
+  if (stopped_standby_ != nullptr) {
+    return absl::FailedPreconditionError(
+        "domain_and_leader_loss needs five descriptors for each server; raise `ulimit -n`");
+  }
+  // The servers open their idle connections to the standbys within 20 s.
+  std::this_thread::sleep_for(20s);
+  BULKHEAD_ASSIGN_OR_RETURN(controller, find_controller_leader());
+  BULKHEAD_ASSIGN_OR_RETURN(placement, find_placement_leader());
+  return measure_domain_loss({controller, placement});
+}
+
+// Times run from the loss of power. The domain stays down until the stage's figures are taken.
+Result<Experiment::Json> Experiment::measure_domain_loss(const ProcessList& victims) {
+  const LinkFault fault{LinkFault::Kind::kDomainLoss, next_domain_index_++ % kDomainCount};
+  const auto visit_domain = [&](bool is_lost, const std::function<void(SyntheticServer&)>& visit) {
+    fleet_.visit_servers(0, options_.server_count, [&](SyntheticServer& server) {
+      if (fault.affects_server(server.get_node_id()) == is_lost) visit(server);
+    });
+  };
+  std::atomic<std::int64_t> pair_count = 0;
+  visit_domain(false, [&](const SyntheticServer& server) {
+    pair_count += server.count_pairs_with_domain(fault.domain_index);
+  });
+  take_phase_times({});
+  const std::int64_t final_cutover_count = counters_.cutover_count + pair_count;
+  BULKHEAD_ASSIGN_OR_RETURN(meter, ProcessMeter::start(cluster_));
+
+  const Time start = api_.loop->get_time();
+  for (const ProcessSpec* victim : victims) {
+    if (const std::optional<pid_t> pid = cluster_.find_pid(*victim)) kill(*pid, SIGSTOP);
+  }
+  visit_domain(true, &SyntheticServer::freeze);
+  std::this_thread::sleep_for(start + kLinkSuspicionTime - api_.loop->get_time());
+  spread_link_fault(fault, kLinkSuspicionTime / 2);
+  wait_until(
+      kStageTimeout, [&] { return counters_.cutover_count >= final_cutover_count; }, 2ms);
+  BULKHEAD_ASSIGN_OR_RETURN(usage, meter.read_usage());
+  const Json result{
+      {"pair_count", pair_count.load()}, {"phases", take_phase_times(start)}, {"usage", usage}};
+
+  BULKHEAD_RETURN_IF_ERROR(cluster_.stop_processes(victims, 0s));
+  for (const ProcessSpec* victim : victims) BULKHEAD_RETURN_IF_ERROR(start_process(*victim));
+  visit_domain(true, &SyntheticServer::stop);
+  spread_link_fault({}, {});
+  start_servers();
+  BULKHEAD_RETURN_IF_ERROR(wait_until_connected());
+  BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
+  return result;
+}
+
+Experiment::Json Experiment::take_phase_times(Time start) {
+  PhaseTimes all_times;
+  std::mutex mutex;
+  fleet_.visit_servers(0, options_.server_count, [&](SyntheticServer& server) {
+    const PhaseTimes times = server.take_phase_times();
+    const std::lock_guard lock(mutex);
+    for (std::size_t phase = 0; phase < times.size(); ++phase) {
+      std::ranges::copy(times.at(phase), std::back_inserter(all_times.at(phase)));
+    }
+  });
   Json result;
-  for (const auto& [name, sample] : processes) {
-    const auto& [pid, cpu_seconds, main_thread_seconds] = sample;
-    const auto to_cores = [](double seconds) {
-      return round_to_thousandths(seconds / to_seconds(kLoadDuration));
+  for (std::size_t phase = 0; phase < all_times.size(); ++phase) {
+    std::vector<Time>& times = all_times.at(phase);
+    if (times.empty()) continue;
+    std::ranges::sort(times);
+    const auto get_percentile = [&](std::size_t percent) {
+      return round_to_thousandths(to_seconds(times[(times.size() - 1) * percent / 100] - start));
     };
-    result[name] = {
-        {"cores", to_cores(read_cpu_seconds(pid) - cpu_seconds)},
-        {"main_thread_cores", to_cores(read_main_thread_cpu_seconds(pid) - main_thread_seconds)},
-        {"resident_mib", read_resident_bytes(pid) / kMiB}};
+    result[kPhaseNames.at(phase)] = {{"count", times.size()},
+                                     {"first", get_percentile(0)},
+                                     {"p50", get_percentile(50)},
+                                     {"p90", get_percentile(90)},
+                                     {"last", get_percentile(100)}};
   }
   return result;
 }
 
-// The servers make no copies, so placement keeps offering grants for half of the zone's volumes.
-Result<Experiment::Json> Experiment::cut_links() {
-  const auto set_links_cut = [&](bool is_cut) {
-    // Real servers notice within about a second, and do not share threads.
-    for (std::int64_t begin = 0; begin < options_.server_count; begin += kLinkGroupSize) {
-      fleet_.visit_servers(begin, std::min(begin + kLinkGroupSize, options_.server_count),
-                           [&](SyntheticServer& server) { server.set_links_cut(is_cut); });
-      std::this_thread::sleep_for(Duration(1s) * kLinkGroupSize / options_.server_count);
-    }
-  };
-  const std::int64_t session_count = counters_.first_grant_count;
-  set_links_cut(true);
-  BULKHEAD_ASSIGN_OR_RETURN(result, measure_load());
-  set_links_cut(false);
+// All servers stop, and start again in the same moment.
+Result<Experiment::Json> Experiment::restart_servers() {
+  fleet_.visit_servers(0, options_.server_count, &SyntheticServer::stop);
+  std::this_thread::sleep_for(kLoadDuration);
+  BULKHEAD_ASSIGN_OR_RETURN(meter, ProcessMeter::start(cluster_));
+  const Time start = api_.loop->get_time();
+  fleet_.visit_servers(0, options_.server_count, &SyntheticServer::start);
+  BULKHEAD_RETURN_IF_ERROR(wait_until_connected());
+  const double connected_seconds = get_seconds_since(start);
   BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
-  result["placement_reconnection_count"] = counters_.first_grant_count - session_count;
-  return result;
+  BULKHEAD_ASSIGN_OR_RETURN(usage, meter.read_usage());
+  return Json{{"connected_seconds", connected_seconds},
+              {"seconds", get_seconds_since(start)},
+              {"usage", usage}};
 }
 
 // The time runs from the kill until every mirror knows that it is the primary, so it includes the
@@ -261,8 +386,7 @@ Result<Experiment::Json> Experiment::fail_servers() {
   std::size_t& end = next_victim_index_;
   while (primary_count < options_.failover_count) {
     if (++end > static_cast<std::size_t>(options_.server_count)) {
-      return absl::InvalidArgumentError(
-          "the servers have too few primaries for --failovers and --repeats");
+      return absl::InvalidArgumentError("the servers have too few primaries for --failovers");
     }
     primary_count = 0;
     fleet_.visit_servers(begin, end, [&](const SyntheticServer& server) {
@@ -298,17 +422,24 @@ Result<const ProcessSpec*> Experiment::find_leader(Role role, const Request& req
   return make_error(StatusCode::kUnavailable, "no {} leads", get_role_name(role));
 }
 
+Result<const ProcessSpec*> Experiment::find_controller_leader() {
+  return find_leader<pb::ControllerRequest, pb::ControllerReply>(Role::kController,
+                                                                 make_list_request());
+}
+
+Result<const ProcessSpec*> Experiment::find_placement_leader() {
+  pb::PlacementRequest request;
+  request.mutable_get_recovery_status();
+  return find_leader<pb::PlacementRequest, pb::PlacementReply>(Role::kPlacement, request);
+}
+
 Result<Experiment::Json> Experiment::kill_leader() {
-  BULKHEAD_ASSIGN_OR_RETURN(leader, (find_leader<pb::ControllerRequest, pb::ControllerReply>(
-                                        Role::kController, make_list_request())));
+  BULKHEAD_ASSIGN_OR_RETURN(leader, find_controller_leader());
   return measure_takeover(*leader, counters_.first_lease_count, counters_.leased_count);
 }
 
 Result<Experiment::Json> Experiment::kill_placement_leader() {
-  pb::PlacementRequest request;
-  request.mutable_get_recovery_status();
-  BULKHEAD_ASSIGN_OR_RETURN(
-      leader, (find_leader<pb::PlacementRequest, pb::PlacementReply>(Role::kPlacement, request)));
+  BULKHEAD_ASSIGN_OR_RETURN(leader, find_placement_leader());
   return measure_takeover(*leader, counters_.first_grant_count, counters_.placement_count);
 }
 
@@ -327,7 +458,8 @@ Result<Experiment::Json> Experiment::measure_takeover(
                                     [&] { return session_count == options_.server_count; }));
   const double seconds = get_seconds_since(start);
   BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
-  BULKHEAD_RETURN_IF_ERROR(start_process(*std::exchange(stopped_standby_, &leader)));
+  BULKHEAD_RETURN_IF_ERROR(start_process(
+      stopped_standby_ == nullptr ? leader : *std::exchange(stopped_standby_, &leader)));
   std::this_thread::sleep_for(kStandbyStartDuration);
   return Json{{"first_seconds", first_seconds}, {"seconds", seconds}};
 }
@@ -343,7 +475,7 @@ Status Experiment::wait_until_healthy() {
     std::this_thread::sleep_for(500ms);
     const Result<pb::ControllerReply> status = call_leader(make_status_request());
     return status.ok() && static_cast<std::int64_t>(status->zone_status().healthy_count()) ==
-                              options_.volume_count + options_.create_count;
+                              options_.volume_count + created_count_;
   });
 }
 

@@ -18,7 +18,8 @@ struct ExperimentOptions {
   std::int64_t failover_count = 40'000;
   std::int64_t start_rate = 500;  // Servers per second.
   std::size_t thread_count = 8;
-  int repeat_count = 3;
+  std::vector<std::string> stages = {
+      "create", "idle", "domain_loss", "failover", "takeover", "placement_takeover", "link_cut"};
 };
 
 // Measures the control plane of a running local cluster whose own servers are stopped.
@@ -29,21 +30,41 @@ class Experiment {
 
   // Prints each stage's result as a line of JSON.
   Status run();
+  static std::vector<std::string> list_stage_names();
 
  private:
   using Json = nlohmann::ordered_json;
 
+  using Stage = std::pair<std::string, Result<Json> (Experiment::*)()>;
+
+  static const std::vector<Stage>& get_optional_stages();
+  Status run_stage(const Stage& stage);
   Result<Json> seed_volumes();
   Result<Json> start_controllers();
   Result<Json> connect_servers();
+  Result<Json> start_placement();
+  Result<Json> wait_for_standbys();
   Result<Json> create_volumes();
   Result<Json> measure_load();
   Result<Json> cut_links();
   Result<Json> fail_servers();
+  Result<Json> lose_domain() { return measure_domain_loss({}); }
+  Result<Json> lose_domain_and_leaders();
+  Result<Json> restart_servers();
   Result<Json> kill_leader();
   Result<Json> kill_placement_leader();
 
   Result<pb::ControllerReply> call_leader(const pb::ControllerRequest& request);
+  // `victims` lose their power together with the domain.
+  Result<Json> measure_domain_loss(const ProcessList& victims);
+  // Real servers notice at different times within `duration`, and do not share threads.
+  void spread_link_fault(const LinkFault& fault, Duration duration);
+  // For each phase, when half, 90% and all of the pairs had reached it since `start`.
+  Json take_phase_times(Time start);
+  Result<const ProcessSpec*> find_controller_leader();
+  Result<const ProcessSpec*> find_placement_leader();
+  void start_servers();
+  Status wait_until_connected();
   Status wait_until_healthy();
   Status start_process(const ProcessSpec& process);
   // Kills `leader`, times the return of all servers' sessions, and starts the other role's standby.
@@ -60,9 +81,11 @@ class Experiment {
   FleetCounters& counters_;
   BorrowedIdentity api_;
   RpcClient<pb::ControllerRequest, pb::ControllerReply> client_;
-  // The standbys of the controller and of placement run in turn, because a fourth connection for
-  // each server would need more descriptors than this process may have.
-  const ProcessSpec* stopped_standby_;
+  // Null, unless the fleet lacks descriptors. The standbys of the controller and of placement then
+  // run in turn.
+  const ProcessSpec* stopped_standby_ = nullptr;
+  std::int64_t created_count_ = 0;
+  std::size_t next_domain_index_ = 0;
   std::size_t next_victim_index_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <latch>
 #include <thread>
 
 #include "dev/supervisor.h"
@@ -33,7 +34,9 @@ class Fleet {
   // and waits for that.
   void visit_servers(std::size_t begin, std::size_t end,
                      const std::function<void(SyntheticServer&)>& function);
-  [[nodiscard]] FleetCounters& get_counters() { return counters_; }
+  [[nodiscard]] FleetCounters& get_counters() { return context_.counters; }
+  // Whether the process has enough descriptors for all of a real server's connections.
+  [[nodiscard]] bool has_all_connections() const { return has_all_connections_; }
 
  private:
   struct Worker {
@@ -42,7 +45,10 @@ class Fleet {
     std::jthread thread;
   };
 
-  FleetCounters counters_;
+  FleetContext context_;
+  bool has_all_connections_ = true;
+  std::ptrdiff_t thread_count_ = 0;
+  std::optional<std::latch> running_workers_;
   std::deque<Worker> workers_;
 };
 

@@ -49,7 +49,11 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--start-rate", options.start_rate, "Servers started per second")
       ->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 32));
-  app.add_option("--repeats", options.repeat_count)->check(CLI::NonNegativeNumber);
+  app.add_option("--stages", options.stages, "What to measure once the servers are connected")
+      ->delimiter(',')
+      ->check(CLI::IsMember(bulkhead::Experiment::list_stage_names()));
+  app.add_option("--program", options.program, "The bulkhead program of the zone")
+      ->check(CLI::ExistingFile);
   CLI11_PARSE(app, argc, argv);
 
   bulkhead::raise_descriptor_limit();

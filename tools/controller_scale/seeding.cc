@@ -67,16 +67,24 @@ Status seed_zone(const Supervisor& cluster, Fleet& fleet, std::size_t server_cou
   std::vector<Etcd::Operation> operations(server_count);
   std::vector<std::vector<Placement>> placements_by_server(server_count);
   std::mt19937_64 random(std::random_device{}());
+  std::vector<std::vector<VolumeId>> standby_ids_by_server(server_count);
+  const std::size_t row_count = server_count / kDomainCount;  // A row has one of each domain.
+  // With both directions and both other domains, a server has 64 peers, as placement would give it.
+  constexpr std::size_t kRowOffsetCount = 16;
+  const auto draw_server = [&](std::size_t other, std::size_t domain_offset) {
+    const std::size_t row = (other / kDomainCount + 1 + random() % kRowOffsetCount) % row_count;
+    return row * kDomainCount + (other + domain_offset) % kDomainCount;
+  };
   std::size_t primary = 0;
   for (std::int64_t index = 0; index < volume_count; ++index) {
     const std::int64_t pair_count = count_pairs(index, segment_count);
     const VolumeId id = pair_count == 1 ? VolumeId(random()) : get_segmented_volume_id(random());
     for (std::uint64_t offset = 0; std::cmp_less(offset, pair_count); ++offset) {
       primary = (primary + 1) % server_count;
-      // In another rack.
-      const std::size_t mirror =
-          (primary + kServersPerRack + random() % (server_count - 2 * kServersPerRack + 1)) %
-          server_count;
+      const std::size_t domain_offset = 1 + random() % 2;
+      const std::size_t mirror = draw_server(primary, domain_offset);
+      standby_ids_by_server[draw_server(primary, kDomainCount - domain_offset)].push_back(id +
+                                                                                          offset);
       const Placement placement{id + offset, kFirstNodeId + primary, kFirstNodeId + mirror,
                                 pair_count};
       placements_by_server[primary].push_back(placement);
@@ -86,9 +94,12 @@ Status seed_zone(const Supervisor& cluster, Fleet& fleet, std::size_t server_cou
     }
   }
   fleet.visit_servers(0, server_count, [&](SyntheticServer& server) {
-    const NodeId id(server.get_description().member().node_id());
+    const NodeId id = server.get_node_id();
     for (const Placement& placement : placements_by_server[id - kFirstNodeId]) {
       server.apply_config(make_config(placement));
+    }
+    for (const VolumeId volume_id : standby_ids_by_server[id - kFirstNodeId]) {
+      server.add_standby(get_pair_id(volume_id), kVolumeSize);
     }
     pb::NodeRecord record;
     *record.mutable_description() = server.get_description();

@@ -14,7 +14,8 @@ inline std::int64_t count_pairs(std::int64_t volume_index, std::int64_t segment_
 }
 
 // Writes the records of the fleet's servers and of `volume_count` attached volumes straight to
-// etcd, and gives the servers the same configs. The controllers must be stopped.
+// etcd, and gives the servers the same configs and a standby of each pair, in three domains. The
+// controllers must be stopped.
 Status seed_zone(const Supervisor& cluster, Fleet& fleet, std::size_t server_count,
                  std::int64_t volume_count, std::int64_t segment_count);
 

@@ -2,72 +2,80 @@
 
 #include "common/check.h"
 #include "protocol/feature_level.h"
-#include "protocol/segment_layout.h"
-#include "protocol/timing.h"
-#include "tools/controller_scale/seeding.h"
 
 namespace bulkhead {
 namespace {
 
-using namespace std::chrono_literals;
+// Of the volumes, these have rates in their activity reports.
+constexpr std::uint64_t kVolumesPerBusyWriter = 5;
 
-constexpr Duration kNewsDelay = 5ms;
-constexpr std::uint64_t kVolumesPerWriter = 5;
-// As on a server whose volumes are being written.
-constexpr Duration kInventoryInterval = 5s;
-
-}  // namespace
-
-SyntheticServer::SyntheticServer(EventLoop& loop, Network& network, const LeaderOptions& controller,
-                                 const LeaderOptions& placement, std::size_t index,
-                                 FleetCounters& counters)
-    : loop_(loop),
-      counters_(counters),
-      exit_connection_(loop, network, [this] { return lease_expires_at_ > loop_.get_time(); }),
-      controller_(loop, network, controller,
-                  {.on_connecting = [this] { send_registration(); },
-                   .on_frame = [this](const Frame& frame) { handle_controller_frame(frame); },
-                   .on_disconnected = [this](const Status&) { end_controller_session(); }}),
-      heartbeat_timer_(loop),
-      flush_timer_(loop),
-      placement_(loop, network, placement,
-                 {.on_connecting = [this] { send_report(); },
-                  .on_frame = [this](const Frame& frame) { handle_placement_frame(frame); },
-                  .on_disconnected = [this](const Status&) { end_placement_session(); }}),
-      report_timer_(loop) {
-  pb::Member& member = *description_.mutable_member();
+pb::NodeDescription describe_server(std::size_t index, std::size_t controller_count) {
+  pb::NodeDescription description;
+  pb::Member& member = *description.mutable_member();
   member.set_node_id(kFirstNodeId + index);
   member.set_server_name(fmt::format("synthetic-{}", index));
   // Nothing connects to these.
   member.set_address(member.server_name() + ".invalid:7000");
   member.set_recovery_address(member.server_name() + ".invalid:7100");
-  description_.set_rack(fmt::format("rack-{}", index / kServersPerRack));
-  description_.set_supported_feature_level(to_number(kNewestFeatureLevel));
-  description_.set_controller_count(controller.addresses.size());
-  description_.set_capacity_bytes(16 * kTiB);
-  description_.set_bandwidth_bytes_per_second(1'250'000'000);
+  const std::size_t domain_index = get_domain_index(kFirstNodeId + index);
+  description.set_rack(
+      fmt::format("rack-{}-{}", domain_index, index / (kDomainCount * kServersPerRack)));
+  description.set_domain(fmt::format("domain-{}", domain_index));
+  description.set_supported_feature_level(to_number(kNewestFeatureLevel));
+  description.set_controller_count(controller_count);
+  description.set_capacity_bytes(16 * kTiB);
+  description.set_bandwidth_bytes_per_second(1'250'000'000);
+  return description;
 }
 
+}  // namespace
+
+SyntheticServer::SyntheticServer(EventLoop& loop, Network& network, const Options& options,
+                                 std::size_t index, FleetContext& fleet)
+    : loop_(loop),
+      fleet_(fleet),
+      counters_(fleet.counters),
+      watches_exit_(options.watches_exit),
+      description_(describe_server(index, options.controller.addresses.size())),
+      exit_connection_(loop, network, [this] { return lease_expires_at_ > loop_.get_time(); }),
+      controller_(loop, network, options.controller,
+                  {.on_connecting = [this] { send_registration(); },
+                   .on_frame = [this](const Frame& frame) { handle_controller_frame(frame); },
+                   .on_disconnected = [this](const Status&) { end_controller_session(); }}),
+      heartbeats_(loop, NodeId(loop.get_random()), kHeartbeatInterval, kSustainedHeartbeatRate,
+                  [this](std::uint64_t) { send_heartbeat(); }),
+      flush_timer_(loop),
+      reporter_(loop, network, options.placement, description_, counters_,
+                {.fill_report = std::bind_front(&SyntheticServer::fill_report, this),
+                 .describe_pair = std::bind_front(&SyntheticServer::describe_pair, this),
+                 .list_pair_ids = std::bind_front(&SyntheticServer::list_pair_ids, this),
+                 .on_grant_changed = std::bind_front(&SyntheticServer::update_copy, this),
+                 .on_eviction = std::bind_front(&SyntheticServer::remove_candidate, this)}) {}
+
 void SyntheticServer::start() {
+  fleet_.are_running[get_node_id() - kFirstNodeId] = is_running_ = true;
   controller_.start();
-  placement_.start();
+  reporter_.start();
 }
 
 void SyntheticServer::stop() {
+  freeze();
   controller_.stop();
-  placement_.stop();
-  end_controller_session();
-  end_placement_session();
+  reporter_.stop();
 }
 
-void SyntheticServer::set_links_cut(bool is_cut) {
-  const auto is_victim = [](NodeId id) { return id % 10 < 3; };
-  absl::flat_hash_set<NodeId> peer_ids;
-  for (const auto& [id, replica] : replicas_) peer_ids.insert(replica.peer_id);
-  for (const NodeId id : peer_ids) {
-    if (is_victim(id) || is_victim(NodeId(description_.member().node_id())))
-      set_peer_down(id, is_cut);
-  }
+void SyntheticServer::freeze() {
+  fleet_.are_running[get_node_id() - kFirstNodeId] = is_running_ = false;
+  end_controller_session();
+  reporter_.freeze();
+  std::vector<PairId> ids;
+  for (const auto& [id, copy] : copies_) ids.push_back(id);
+  for (const PairId id : ids) end_copy(id);
+}
+
+void SyntheticServer::set_link_fault(const LinkFault& fault) {
+  link_fault_ = fault;
+  if (is_running_) update_degradations();
 }
 
 std::int64_t SyntheticServer::count_failovers(std::size_t begin, std::size_t end) const {
@@ -77,11 +85,19 @@ std::int64_t SyntheticServer::count_failovers(std::size_t begin, std::size_t end
   });
 }
 
+std::int64_t SyntheticServer::count_pairs_with_domain(std::size_t domain_index) const {
+  return std::ranges::count_if(replicas_, [&](const auto& entry) {
+    return get_domain_index(entry.second.peer_id) == domain_index;
+  });
+}
+
 void SyntheticServer::send_registration() {
+  if (!is_running_) return;
   pb::NodeToController message;
   pb::Register& registration = *message.mutable_registration();
   *registration.mutable_description() = description_;
   *registration.mutable_mark() = heartbeat_.mark();
+  registration.set_feature_level(feature_level_);
   for (const auto& [id, replica] : replicas_) {
     registration.add_volume_ids(id);
     registration.add_versions(replica.version);
@@ -91,42 +107,51 @@ void SyntheticServer::send_registration() {
 }
 
 void SyntheticServer::handle_controller_frame(const Frame& frame) {
+  if (!is_running_) return;
   pb::ControllerToNode message;
   BULKHEAD_CHECK(frame.parse_into(message));
   if (message.has_not_leader()) return controller_.redirect();
   if (message.has_lease()) return handle_lease(message.lease());
+  const pb::Registered& registered = message.registered();
+  const pb::ConfigUpdate& update = message.update();
+  feature_level_ = std::max({feature_level_, registered.feature_level(), update.feature_level()});
+  if (to_feature_level(feature_level_) >= FeatureLevel::kLevel4) reporter_.enable_changes();
   if (message.has_registered()) {
-    BULKHEAD_CHECK(!message.registered().needs_configs() && !message.registered().is_rolled_back());
+    BULKHEAD_CHECK(!registered.needs_configs() && !registered.is_rolled_back());
     controller_.reset_backoff();
     has_reported_idle_pairs_ = false;
     activity_due_at_ = loop_.get_time() + draw_jitter(loop_, activity_interval_);
     controller_.keep_spare_connections();
-    exit_watch_delay_ = to_duration(message.registered().exit_watch_delay_ms());
-    heartbeat_.mutable_mark()->set_incarnation(message.registered().incarnation());
+    if (watches_exit_) exit_watch_delay_ = to_duration(registered.exit_watch_delay_ms());
+    heartbeat_.mutable_mark()->set_incarnation(registered.incarnation());
+    heartbeat_.clear_conditions();
+    for (const auto& [id, replica] : replicas_) {
+      if (replica.degraded_at) add_condition(id, replica);
+    }
+    down_peer_ids_.clear();
+    is_registered_ = true;
+    heartbeats_.start();
   }
-  for (const pb::VolumeConfig& config : message.registered().configs()) apply_config(config);
-  for (const pb::VolumeConfig& config : message.update().configs()) apply_config(config);
-  for (const NodeId id : convert_integers<NodeId>(message.registered().down_node_ids()))
-    set_peer_down(id, true);
-  for (const NodeId id : convert_integers<NodeId>(message.update().down_node_ids()))
-    set_peer_down(id, true);
-  for (const NodeId id : convert_integers<NodeId>(message.update().up_node_ids()))
-    set_peer_down(id, false);
-  heartbeat_.set_applied_update_number(message.update().number());
-  if (message.has_registered() || !message.update().configs().empty() ||
-      !heartbeat_.conditions().empty()) {
-    const Time sent_at = heartbeat_times_.at(heartbeat_.number() % heartbeat_times_.size());
-    heartbeat_timer_.start(std::max(Duration::zero(), sent_at + kNewsDelay - loop_.get_time()),
-                           [this] { send_heartbeat(); });
+  for (const auto* ids : {&registered.down_node_ids(), &update.down_node_ids()}) {
+    // It is only a hint, which a real server checks on its link.
+    for (const NodeId id : convert_integers<NodeId>(*ids)) {
+      if (!fleet_.are_running.at(id - kFirstNodeId)) down_peer_ids_.insert(id);
+    }
   }
+  for (const NodeId id : convert_integers<NodeId>(update.up_node_ids())) down_peer_ids_.erase(id);
+  for (const pb::VolumeConfig& config : registered.configs()) apply_config(config);
+  for (const pb::VolumeConfig& config : update.configs()) apply_config(config);
+  if (message.has_registered() || !update.down_node_ids().empty() || !update.up_node_ids().empty())
+    update_degradations();
+  heartbeat_.set_applied_update_number(update.number());
+  if (!update.configs().empty()) heartbeats_.schedule_send();
 }
 
 void SyntheticServer::handle_lease(const pb::Lease& lease) {
   if (exit_watch_delay_ != Duration::zero()) {
     exit_connection_.bind_session(
         {.address = controller_.get_address(), .role = Role::kController, .zone = "a"},
-        NodeId(description_.member().node_id()), heartbeat_.mark().incarnation(),
-        std::exchange(exit_watch_delay_, {}));
+        get_node_id(), heartbeat_.mark().incarnation(), std::exchange(exit_watch_delay_, {}));
   }
   activity_interval_ = to_duration(lease.activity_interval_ms());
   if (!lease_expires_at_) {
@@ -139,53 +164,111 @@ void SyntheticServer::handle_lease(const pb::Lease& lease) {
       heartbeat_times_.at(lease.heartbeat_number() % heartbeat_times_.size()) + kLeaseTerm;
 }
 
-void SyntheticServer::set_peer_down(NodeId peer_id, bool is_down) {
+bool SyntheticServer::can_reach(NodeId peer_id) const {
+  return !down_peer_ids_.contains(peer_id) && !link_fault_.affects_server(peer_id) &&
+         !link_fault_.affects_server(get_node_id());
+}
+
+void SyntheticServer::update_degradations() {
+  std::vector<std::uint64_t> ids;
   for (auto& [id, replica] : replicas_) {
-    if (replica.peer_id != peer_id || replica.degraded_at.has_value() == is_down) continue;
-    is_degraded_list_outdated_ = true;
-    if (is_down) {
-      replica.degraded_at = loop_.get_time();
-      degraded_ids_.insert(id);
-    } else {
-      replica.degraded_at.reset();
-      degraded_ids_.erase(id);
-    }
-    pb::ReplicaCondition& condition = *heartbeat_.add_conditions();
-    condition.set_volume_id(id);
-    condition.set_epoch(replica.epoch);
-    condition.set_state(is_down ? pb::ReplicaCondition::LONE : pb::ReplicaCondition::PAIRED);
+    update_degradation(id, replica);
+    if (replica.degraded_at) ids.push_back(replica.peer_id);
   }
+  std::vector<PairId> broken_ids;
+  for (const auto& [id, copy] : copies_) {
+    if (can_reach(copy.target_id) || copy.step == Copy::Step::kSealed) continue;
+    ids.push_back(copy.target_id);
+    broken_ids.push_back(id);
+  }
+  for (const PairId id : broken_ids) report_unreachable_target(id);
+  std::ranges::sort(ids);
+  unreachable_ids_.assign(ids.begin(), std::unique(ids.begin(), ids.end()));
+}
+
+void SyntheticServer::update_degradation(PairId id, Replica& replica) {
+  const auto copy = copies_.find(id);
+  const bool is_degraded = !can_reach(replica.peer_id) ||
+                           (copy != copies_.end() && copy->second.step == Copy::Step::kSealed);
+  if (is_degraded == replica.degraded_at.has_value()) return;
+  replica.degraded_at = is_degraded ? std::optional(loop_.get_time()) : std::nullopt;
+  replica.recorded_phases = 0;
+  record_phase(Phase::kDetection, replica);
+  add_condition(id, replica);
+  heartbeats_.schedule_send();
+  reporter_.mark_changed(id, /*is_urgent=*/true);
+  update_copy(id);
+}
+
+void SyntheticServer::add_condition(PairId id, const Replica& replica) {
+  pb::ReplicaCondition& condition = *heartbeat_.add_conditions();
+  condition.set_volume_id(id);
+  condition.set_epoch(replica.epoch);
+  condition.set_state(replica.degraded_at ? pb::ReplicaCondition::LONE
+                                          : pb::ReplicaCondition::PAIRED);
+}
+
+void SyntheticServer::record_phase(Phase phase, Replica& replica) {
+  const auto index = static_cast<std::size_t>(phase);
+  if (!replica.degraded_at || (replica.recorded_phases >> index & 1) != 0) return;
+  replica.recorded_phases |= 1 << index;
+  phase_times_.at(index).push_back(loop_.get_time());
 }
 
 void SyntheticServer::end_controller_session() {
-  is_degraded_list_outdated_ = true;
-  for (const VolumeId id : std::exchange(degraded_ids_, {})) replicas_.at(id).degraded_at.reset();
-  heartbeat_.clear_conditions();
+  is_registered_ = false;
   exit_connection_.stop_connecting();
-  heartbeat_timer_.stop();
+  heartbeats_.stop();
   flush_timer_.stop();
   heartbeat_flushed_at_.reset();
   if (std::exchange(lease_expires_at_, std::nullopt)) --counters_.leased_count;
 }
 
 void SyntheticServer::apply_config(const pb::VolumeConfig& config) {
-  const auto [iterator, is_new] = replicas_.try_emplace(VolumeId(config.volume_id()));
-  inventory_.Clear();
-  is_degraded_list_outdated_ = true;
-  const bool is_primary = config.primary().node_id() == description_.member().node_id();
+  const PairId id(config.volume_id());
+  const bool is_primary = config.primary().node_id() == get_node_id();
+  if (!is_primary && config.mirror().node_id() != get_node_id()) return remove_replica(id);
+  const auto [entry, is_new] = replicas_.try_emplace(id);
+  Replica& replica = entry->second;
+  if (config.version() <= replica.version) return;
+  const NodeId peer_id((is_primary ? config.mirror() : config.primary()).node_id());
   if (is_new) {
     ++counters_.replica_count;
     provisioned_bytes_ += config.size_bytes();
-  } else if (is_primary && !iterator->second.is_primary) {
+    if (candidates_.contains(id)) {
+      remove_candidate(id);
+      phase_times_[static_cast<std::size_t>(Phase::kDelivery)].push_back(loop_.get_time());
+      ++counters_.cutover_count;
+    }
+  } else if (peer_id != replica.peer_id) {
+    record_phase(Phase::kCommit, replica);
+  } else if (is_primary && !replica.is_primary) {
+    record_phase(Phase::kFailover, replica);
     ++counters_.promotion_count;
   }
-  iterator->second = {config.version(),
-                      Epoch(config.epoch()),
-                      NodeId((is_primary ? config.mirror() : config.primary()).node_id()),
-                      config.size_bytes(),
-                      is_primary,
-                      iterator->second.degraded_at,
-                      config.placement_rules().segmented_volume_id()};
+  // A later epoch lifts the seal, and the copy must seal again.
+  if (const auto copy = copies_.find(id); copy != copies_.end() && config.epoch() > replica.epoch &&
+                                          copy->second.step == Copy::Step::kSealed) {
+    end_copy(id);
+  }
+  replica.version = config.version();
+  replica.epoch = Epoch(config.epoch());
+  replica.peer_id = peer_id;
+  replica.size_bytes = config.size_bytes();
+  replica.segmented_volume_id = config.placement_rules().segmented_volume_id();
+  replica.is_primary = is_primary;
+  reporter_.mark_changed(id, /*is_urgent=*/replica.degraded_at.has_value());
+  update_degradation(id, replica);
+  update_copy(id);
+}
+
+void SyntheticServer::remove_replica(PairId id) {
+  const auto entry = replicas_.extract(id);
+  if (!entry) return;
+  --counters_.replica_count;
+  provisioned_bytes_ -= entry.mapped().size_bytes;
+  end_copy(id);
+  reporter_.mark_changed(id, /*is_urgent=*/entry.mapped().degraded_at.has_value());
 }
 
 void SyntheticServer::send_heartbeat() {
@@ -198,18 +281,17 @@ void SyntheticServer::send_heartbeat() {
   report_activity(*message.mutable_heartbeat());
   controller_.send(message);
   controller_.expect_frame();
-  heartbeat_timer_.start(kHeartbeatInterval, [this] { send_heartbeat(); });
   // Frames leave at the end of the loop's iteration, which all servers of the thread share.
   flush_timer_.start(Duration::zero(), [this] { record_heartbeat_gap(); });
 }
 
-// Like ActivityReporter: every primary once in a session, and then those with a writer.
+// Like ActivityReporter: every primary once in a session, and then the busy ones.
 void SyntheticServer::report_activity(pb::Heartbeat& heartbeat) {
   if (loop_.get_time() < activity_due_at_) return;
   activity_due_at_ = loop_.get_time() + activity_interval_;
   const bool skips_idle_pairs = std::exchange(has_reported_idle_pairs_, true);
   for (const auto& [id, replica] : replicas_) {
-    const bool is_active = id % kVolumesPerWriter == 0 && !replica.degraded_at;
+    const bool is_active = id % kVolumesPerBusyWriter == 0 && !replica.degraded_at;
     if (!replica.is_primary || (skips_idle_pairs && !is_active)) continue;
     pb::PairActivity& activity = *heartbeat.add_activities();
     activity.set_pair_id(id);
@@ -227,95 +309,6 @@ void SyntheticServer::record_heartbeat_gap() {
   Duration longest = counters_.longest_heartbeat_gap;
   while (gap > longest && !counters_.longest_heartbeat_gap.compare_exchange_weak(longest, gap)) {
   }
-}
-
-bool SyntheticServer::is_inventory_due() const {
-  return has_placement_reply_ && inventory_due_at_ <= loop_.get_time();
-}
-
-// A real server has its own thread. Here, the inventories for a new placement leader would hold up
-// the heartbeats of all the thread's servers for longer than their leases.
-void SyntheticServer::handle_report_timer() {
-  if (!is_inventory_due()) return send_report();
-  loop_.schedule_background([this] {
-    if (is_inventory_due()) send_report();
-  });
-}
-
-void SyntheticServer::send_report() {
-  pb::NodeReport& report = *report_message_.mutable_report();
-  report.set_number(++report_number_);
-  report.set_provisioned_bytes(provisioned_bytes_);
-  report.set_applied_grants_number(applied_grants_number_);
-  report.clear_description();
-  if (report_number_ == 1) *report.mutable_description() = description_;
-  if (std::exchange(is_degraded_list_outdated_, false)) list_degraded_replicas(report);
-  const bool has_inventory = is_inventory_due();
-  if (has_inventory) {
-    inventory_due_at_ = loop_.get_time() + kInventoryInterval;
-    if (inventory_.replicas().empty()) {
-      for (const auto& [id, replica] : replicas_) {
-        describe_replica(id, replica, *inventory_.add_replicas());
-      }
-    }
-    report.mutable_inventory()->Swap(&inventory_);
-  }
-  placement_.send(report_message_);
-  if (has_inventory) report.mutable_inventory()->Swap(&inventory_);
-  report.clear_inventory();
-  placement_.expect_frame();
-  report_timer_.start(kReportInterval, [this] { handle_report_timer(); });
-}
-
-// The ages stay as they are until the list changes. Placement reads them only the first time.
-void SyntheticServer::list_degraded_replicas(pb::NodeReport& report) const {
-  report.clear_degraded_replicas();
-  absl::flat_hash_set<NodeId> unreachable_ids;
-  for (const VolumeId id : degraded_ids_) {
-    const SyntheticReplica& replica = replicas_.at(id);
-    unreachable_ids.insert(replica.peer_id);
-    pb::ReplicaReport& entry = *report.add_degraded_replicas();
-    describe_replica(id, replica, entry);
-    entry.set_degraded_ms(to_milliseconds(loop_.get_time() - *replica.degraded_at));
-    if (!replica.is_primary || id % kVolumesPerWriter != 0) continue;
-    entry.set_has_waiting_writer(true);
-    entry.set_writer_wait_ms(entry.degraded_ms());
-  }
-  report.mutable_unreachable_node_ids()->Assign(unreachable_ids.begin(), unreachable_ids.end());
-}
-
-void SyntheticServer::describe_replica(VolumeId id, const SyntheticReplica& replica,
-                                       pb::ReplicaReport& report) {
-  report.set_volume_id(id);
-  report.set_epoch(replica.epoch);
-  report.set_tenant("tenant-" +
-                    std::to_string(get_segmented_volume_id(id) / kMaxSegmentCount % kTenantCount));
-  report.set_size_bytes(replica.size_bytes);
-  report.set_stored_bytes(replica.size_bytes);
-  report.set_is_primary(replica.is_primary);
-  report.set_peer_node_id(replica.peer_id);
-  if (replica.segmented_volume_id != 0)
-    report.mutable_placement_rules()->set_segmented_volume_id(replica.segmented_volume_id);
-}
-
-void SyntheticServer::handle_placement_frame(const Frame& frame) {
-  pb::PlacementToNode message;
-  BULKHEAD_CHECK(frame.parse_into(message));
-  if (message.is_not_leader()) return placement_.redirect();
-  placement_.reset_backoff();
-  applied_grants_number_ = message.grants().number();
-  if (std::exchange(has_placement_reply_, true)) return;
-  placement_.keep_spare_connections();
-  inventory_due_at_ = loop_.get_time();
-  ++counters_.placement_count;
-  ++counters_.first_grant_count;
-}
-
-void SyntheticServer::end_placement_session() {
-  report_timer_.stop();
-  report_number_ = 0;
-  applied_grants_number_ = 0;
-  if (std::exchange(has_placement_reply_, false)) --counters_.placement_count;
 }
 
 }  // namespace bulkhead
