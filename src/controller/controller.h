@@ -16,7 +16,7 @@ struct ControllerOptions {
   std::string zone;
   std::string address;
   std::vector<std::string> placement_addresses;
-  // Reconfigurations are committed as deferred batches while this many wait for etcd. It is more
+  // Reconfigurations are committed as deferred batches while this many are uncommitted. It is more
   // than the primaries of one server; the simulator's zones need less.
   std::size_t backlog_queue_size = 2 * RecordWriter::kBatchSize;
   // Of one snapshot, before it is fetched by further nodes. At 24, a fetch serves 12 clones

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
 
 #include <nlohmann/json.hpp>
 
@@ -56,22 +57,26 @@ std::string encode_range_request(const Etcd::RangeRequest& request) {
       .dump();
 }
 
+// Base64 needs no escaping, and a JSON library would examine each byte of a storm's records.
 std::string encode_transaction(const Etcd::Transaction& transaction) {
-  Json comparisons = Json::array();
+  std::string body = R"({"compare":[)";
+  const char* separator = "";
   for (const Etcd::Condition& condition : transaction.conditions) {
-    comparisons.push_back({{"key", absl::Base64Escape(condition.key)},
-                           {"target", "MOD"},
-                           {"result", "EQUAL"},
-                           {"mod_revision", std::to_string(condition.mod_revision)}});
+    absl::StrAppend(&body, std::exchange(separator, ","), R"({"key":")",
+                    absl::Base64Escape(condition.key), R"(","mod_revision":")",
+                    condition.mod_revision, R"(","result":"EQUAL","target":"MOD"})");
   }
-  Json requests = Json::array();
+  body += R"(],"success":[)";
+  separator = "";
   for (const Etcd::Operation& operation : transaction.operations) {
-    Json& request =
-        requests.emplace_back()[operation.is_delete ? "request_delete_range" : "request_put"];
-    request["key"] = absl::Base64Escape(operation.key);
-    if (!operation.is_delete) request["value"] = absl::Base64Escape(operation.value);
+    absl::StrAppend(&body, std::exchange(separator, ","),
+                    operation.is_delete ? R"({"request_delete_range":)" : R"({"request_put":)",
+                    R"({"key":")", absl::Base64Escape(operation.key));
+    if (!operation.is_delete)
+      absl::StrAppend(&body, R"(","value":")", absl::Base64Escape(operation.value));
+    body += R"("}})";
   }
-  return Json{{"compare", std::move(comparisons)}, {"success", std::move(requests)}}.dump();
+  return body += "]}";
 }
 
 Result<Etcd::RangeReply> decode_range_reply(std::string_view body) {

@@ -19,6 +19,9 @@ using Priority = RecordWriter::Priority;
 
 // Senders repeat their proposals, so the rest can be dropped.
 constexpr std::size_t kMaxWaitingProposalCount = 4;
+// Beyond this many uncommitted reconfigurations, failovers wait and cutovers do not. A cutover from
+// the mirror makes that the primary too, so most failovers of a storm then need no commit.
+constexpr std::size_t kFailoverWindow = 1024;
 
 }  // namespace
 
@@ -27,7 +30,8 @@ ConfigManager::ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nod
       zone_(zone),
       nodes_(nodes),
       deferred_writer_(runtime, zone, std::bind_front(&ConfigManager::rewrite_record, this)),
-      tombstones_(runtime, zone, nodes) {}
+      tombstones_(runtime, zone, nodes),
+      failover_timer_(runtime) {}
 
 void ConfigManager::run_when_idle(VolumeId id, Callback callback) {
   const auto iterator = changes_.find(id);
@@ -48,11 +52,16 @@ void ConfigManager::commit_record(pb::VolumeRecord record, Priority priority,
   Etcd::Operation operation{get_volume_key(VolumeId(record.volume_id())),
                             record.SerializeAsString()};
   const VolumeId id(record.volume_id());
-  auto on_committed = [this, record = std::move(record),
+  const bool is_reconfiguration = priority == Priority::kReconfiguration;
+  auto on_committed = [this, is_reconfiguration, record = std::move(record),
                        on_published = std::move(on_published)]() mutable {
+    if (is_reconfiguration) {
+      --uncommitted_count_;
+      schedule_postponed_failovers();
+    }
     handle_committed(std::move(record), std::move(on_published));
   };
-  if (priority == Priority::kReconfiguration && deferred_writer_.has_backlog()) {
+  if (is_reconfiguration && uncommitted_count_++ >= zone_.backlog_queue_size) {
     return deferred_writer_.write(id, std::move(operation.value), std::move(on_committed));
   }
   zone_.writer.write(priority, std::move(operation), std::move(on_committed));
@@ -143,6 +152,10 @@ void ConfigManager::check_failover(VolumeId id) {
       decide_failover(id, zone_.nodes.get_node(NodeId(record->primary_node_id())),
                       zone_.nodes.get_node(NodeId(record->mirror_node_id())));
   if (failover == Failover::kNone) return;
+  if (uncommitted_count_ >= kFailoverWindow) {
+    postponed_failover_ids_.insert(id);
+    return;
+  }
   if (failover == Failover::kPreferred) {
     // The role's own load may be what makes either member slow, and a client may reach only one.
     const Time now = runtime_.get_time();
@@ -150,6 +163,18 @@ void ConfigManager::check_failover(VolumeId id) {
     slow_primary_swaps_.record_takeover(id, now);
   }
   commit_swap(*record);
+}
+
+void ConfigManager::schedule_postponed_failovers() {
+  if (postponed_failover_ids_.empty() || failover_timer_.is_pending()) return;
+  // Not a zero delay, so that the proposals that have arrived come first.
+  failover_timer_.start(Duration(1), [this] {
+    for (std::size_t count = 0; count < kFailoverWindow; ++count) {
+      if (postponed_failover_ids_.empty() || uncommitted_count_ >= kFailoverWindow) return;
+      check_failover(postponed_failover_ids_.extract(postponed_failover_ids_.begin()).value());
+    }
+    schedule_postponed_failovers();
+  });
 }
 
 void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& proposal) {

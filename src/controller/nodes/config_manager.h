@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <vector>
@@ -52,6 +53,7 @@ class ConfigManager {
     std::vector<Callback> waiters;
   };
 
+  void schedule_postponed_failovers();
   void rewrite_record(VolumeId id, Callback on_written);
   void handle_committed(pb::VolumeRecord record, Callback on_published);
   void publish_record(pb::VolumeRecord record, Callback on_published);
@@ -74,6 +76,9 @@ class ConfigManager {
   TakeoverHistory slow_primary_swaps_;
   std::vector<Observer> observers_;
   Counters counters_;
+  std::size_t uncommitted_count_ = 0;  // Of reconfigurations.
+  absl::btree_set<VolumeId> postponed_failover_ids_;
+  Timer failover_timer_;
 };
 
 }  // namespace bulkhead

@@ -208,7 +208,8 @@ std::size_t NodeChannel::add_config(VolumeId id, pb::ConfigUpdate& update) {
 
 // Only the last part has the new number, so that a fence waits for all of them.
 void NodeChannel::send_update() {
-  pb::ControllerToNode message;
+  google::protobuf::Arena arena;
+  auto& message = *google::protobuf::Arena::CreateMessage<pb::ControllerToNode>(&arena);
   pb::ConfigUpdate& update = *message.mutable_update();
   while (true) {
     if (connection_->get_unsent_bytes() > kMaxUnsentUpdateBytes && !unsent_volume_ids_.empty())

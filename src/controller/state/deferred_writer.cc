@@ -23,10 +23,6 @@ DeferredWriter::DeferredWriter(Runtime& runtime, ZoneState& zone, Rewriter rewri
   schedule_rewrites();
 }
 
-bool DeferredWriter::has_backlog() const {
-  return zone_.writer.get_queue_size(Priority::kReconfiguration) >= zone_.backlog_queue_size;
-}
-
 void DeferredWriter::write(VolumeId id, std::string record, Callback on_committed) {
   batch_bytes_ += record.size();
   batch_.add_records(std::move(record));

@@ -17,8 +17,6 @@ class DeferredWriter {
   // Takes over the batches that earlier leaders left in `zone`.
   DeferredWriter(Runtime& runtime, ZoneState& zone, Rewriter rewrite_record);
 
-  // Whether enough reconfigurations wait for etcd that a further one should be deferred.
-  [[nodiscard]] bool has_backlog() const;
   void write(VolumeId id, std::string record, Callback on_committed);
 
  private:

@@ -22,14 +22,19 @@ bool has_released_name(const pb::VolumeRecord& record) {
          });
 }
 
-// True for a failover, which then touches none of the large indexes.
-bool have_same_index_keys(const pb::VolumeRecord& left, const pb::VolumeRecord& right) {
+std::pair<std::int64_t, VolumeId> get_deletion_key(const pb::VolumeRecord& record) {
+  return {record.attributes().deleted_unix_microseconds(), VolumeId(record.volume_id())};
+}
+
+// True for a failover and a cutover, which then touch only their members' indexes.
+bool have_same_volume_keys(const pb::VolumeRecord& left, const pb::VolumeRecord& right) {
   const auto get_keys = [](const pb::VolumeRecord& record) {
-    return std::tuple(std::minmax({record.primary_node_id(), record.mirror_node_id()}),
-                      std::string_view(record.tenant()), std::string_view(record.name()),
+    return std::tuple(std::string_view(record.tenant()), std::string_view(record.name()),
                       get_reserved_size(record), record.create_fingerprint(),
                       record.is_unconfirmed(), record.retained_node_id(),
                       record.operations().empty(), record.snapshots().entries().empty(),
+                      record.clone_state(), std::string_view(record.listing_name()),
+                      record.size_bytes(), record.placement_rules().standby(),
                       get_volume_size(record), record.planned_segments().empty(),
                       record.attributes().deleted_unix_microseconds(),
                       has_released_name(record) ? record.change_count() : 0);
@@ -56,7 +61,16 @@ const pb::VolumeRecord& VolumeTable::publish(pb::VolumeRecord record) {
   withheld_records_.erase(VolumeId(record.volume_id()));
   const auto [iterator, is_new] = records_.try_emplace(VolumeId(record.volume_id()));
   pb::VolumeRecord& stored = iterator->second;
-  if (!is_new && have_same_index_keys(stored, record)) {
+  const auto get_members = [](const pb::VolumeRecord& pair) {
+    return std::minmax({pair.primary_node_id(), pair.mirror_node_id()});
+  };
+  const bool has_same_keys = !is_new && have_same_volume_keys(stored, record);
+  if (has_same_keys && get_members(stored) != get_members(record)) {
+    remove_from_members(stored);
+    add_to_members(record);
+    return stored = std::move(record);
+  }
+  if (has_same_keys) {
     for (const NodeId node_id :
          {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
       NodeUsage& node = nodes_.at(node_id);
@@ -178,6 +192,44 @@ const VolumeTable::TenantUsage& VolumeTable::get_tenant_usage(const std::string&
   return get_value_or_empty(tenants_, tenant);
 }
 
+void VolumeTable::add_to_members(const pb::VolumeRecord& record) {
+  const VolumeId id(record.volume_id());
+  for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
+    NodeUsage& node = nodes_[node_id];
+    node.volume_ids.insert(id);
+    ++node.volume_counts_by_peer[get_peer_id(record, node_id)];
+    node.version_digest += hash_version(id, record.version());
+    node.primary_count += node_id == record.primary_node_id() ? 1 : 0;
+    node.size_bytes += get_reserved_size(record);
+    node.allocated_bytes += get_allocated_size(get_reserved_size(record));
+    if (is_soft_deleted(record)) {
+      node.soft_deleted_pairs.insert(get_deletion_key(record));
+      node.soft_deleted_bytes += get_allocated_size(record.size_bytes());
+    }
+    if (record.has_origin()) ++clone_counts_[{record.origin().cut_id(), node_id}];
+  }
+}
+
+void VolumeTable::remove_from_members(const pb::VolumeRecord& record) {
+  for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
+    NodeUsage& node = nodes_[node_id];
+    node.volume_ids.erase(VolumeId(record.volume_id()));
+    const auto peer = node.volume_counts_by_peer.find(get_peer_id(record, node_id));
+    if (--peer->second == 0) node.volume_counts_by_peer.erase(peer);
+    node.version_digest -= hash_version(VolumeId(record.volume_id()), record.version());
+    node.primary_count -= node_id == record.primary_node_id() ? 1 : 0;
+    node.size_bytes -= get_reserved_size(record);
+    node.allocated_bytes -= get_allocated_size(get_reserved_size(record));
+    if (is_soft_deleted(record)) {
+      node.soft_deleted_pairs.erase(get_deletion_key(record));
+      node.soft_deleted_bytes -= get_allocated_size(record.size_bytes());
+    }
+    if (const std::pair key(record.origin().cut_id(), node_id);
+        record.has_origin() && --clone_counts_[key] == 0)
+      clone_counts_.erase(key);
+  }
+}
+
 void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
   const VolumeId id(record.volume_id());
   if (record.create_fingerprint() != 0)
@@ -194,22 +246,8 @@ void VolumeTable::add_to_indexes(const pb::VolumeRecord& record) {
   }
   if (record.clone_state() == pb::VolumeRecord::CLONE_UNFINISHED && get_segment_index(record) == 0)
     unfinished_clone_ids_.insert(id);
-  const std::pair deletion(record.attributes().deleted_unix_microseconds(),
-                           VolumeId(record.volume_id()));
-  for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
-    NodeUsage& node = nodes_[node_id];
-    node.volume_ids.insert(id);
-    ++node.volume_counts_by_peer[get_peer_id(record, node_id)];
-    node.version_digest += hash_version(id, record.version());
-    node.primary_count += node_id == record.primary_node_id() ? 1 : 0;
-    node.size_bytes += get_reserved_size(record);
-    node.allocated_bytes += get_allocated_size(get_reserved_size(record));
-    if (is_soft_deleted(record)) {
-      node.soft_deleted_pairs.insert(deletion);
-      node.soft_deleted_bytes += get_allocated_size(record.size_bytes());
-    }
-    if (record.has_origin()) ++clone_counts_[{record.origin().cut_id(), node_id}];
-  }
+  const std::pair deletion = get_deletion_key(record);
+  add_to_members(record);
   if (record.retained_node_id() != 0) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.insert(id);
   }
@@ -251,25 +289,8 @@ void VolumeTable::remove_from_indexes(const pb::VolumeRecord& record) {
     tombstone_ids_.erase(VolumeId(record.volume_id()));
     return;
   }
-  const std::pair deletion(record.attributes().deleted_unix_microseconds(),
-                           VolumeId(record.volume_id()));
-  for (const NodeId node_id : {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())}) {
-    NodeUsage& node = nodes_[node_id];
-    node.volume_ids.erase(VolumeId(record.volume_id()));
-    const auto peer = node.volume_counts_by_peer.find(get_peer_id(record, node_id));
-    if (--peer->second == 0) node.volume_counts_by_peer.erase(peer);
-    node.version_digest -= hash_version(VolumeId(record.volume_id()), record.version());
-    node.primary_count -= node_id == record.primary_node_id() ? 1 : 0;
-    node.size_bytes -= get_reserved_size(record);
-    node.allocated_bytes -= get_allocated_size(get_reserved_size(record));
-    if (is_soft_deleted(record)) {
-      node.soft_deleted_pairs.erase(deletion);
-      node.soft_deleted_bytes -= get_allocated_size(record.size_bytes());
-    }
-    if (const std::pair key(record.origin().cut_id(), node_id);
-        record.has_origin() && --clone_counts_[key] == 0)
-      clone_counts_.erase(key);
-  }
+  const std::pair deletion = get_deletion_key(record);
+  remove_from_members(record);
   if (record.retained_node_id() != 0) {
     nodes_[NodeId(record.retained_node_id())].retained_ids.erase(VolumeId(record.volume_id()));
   }

@@ -149,6 +149,8 @@ class VolumeTable {
     std::size_t expected_count = 0;
   };
 
+  void add_to_members(const pb::VolumeRecord& record);
+  void remove_from_members(const pb::VolumeRecord& record);
   void add_to_indexes(const pb::VolumeRecord& record);
   void remove_from_indexes(const pb::VolumeRecord& record);
 
