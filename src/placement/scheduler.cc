@@ -17,6 +17,8 @@ constexpr double kMaxRejoinFraction = 0.75;
 constexpr Duration kTaskRetentionTime = std::chrono::seconds(5);
 // The entries whose figures the zone's nodes may refresh in a second.
 constexpr double kFigureRate = 50'000;
+// A degraded pair counts as this many entries, so that figures wait for the end of a storm.
+constexpr std::size_t kFiguresPerDegradedPair = 64;
 
 // The rest of a report still shows that the node is up, and what it has confirmed.
 pb::NodeReport remove_changes(pb::NodeReport report) {
@@ -252,6 +254,7 @@ void Scheduler::check_nodes(Time now, Duration receive_delay) {
       handle_silence(zone_.get_node(node.index), now);
     }
   }
+  entry_count += kFiguresPerDegradedPair * queue_.get_demand().degraded_count;
   figure_interval_ = from_seconds(static_cast<double>(entry_count) / kFigureRate);
   absl::erase_if(retained_nodes_, [&](NodeIndex index) {
     const Node& node = zone_.get_node(index);

@@ -69,7 +69,7 @@ const pb::ReplicaReport* TaskTracker::find_degraded_replica(NodeIndex node, Pair
 const pb::CopyReport* TaskTracker::find_copy(NodeIndex node, PairId pair_id) const {
   const Copy* copy =
       node < reports_.size() ? find_by_pair_id(reports_[node].copies, pair_id) : nullptr;
-  return copy == nullptr ? nullptr : &copy->report;
+  return copy == nullptr ? nullptr : copy->report.get();
 }
 
 void TaskTracker::remove_lost_member(NodeIndex node, Time now) {
@@ -223,27 +223,39 @@ void TaskTracker::apply_copies(Node& node, const pb::NodeReport& report, Time no
   std::vector<Copy> updates;
   updates.reserve(report.copies_size());
   for (const pb::CopyReport& copy : report.copies()) {
-    updates.push_back({PairId(copy.volume_id()), copy});
+    updates.push_back({PairId(copy.volume_id()), std::make_unique<pb::CopyReport>(copy),
+                       copy.state() == pb::CopyReport::CUTTING_OVER});
   }
   const auto follow_change = [&](const Copy* previous, const Copy* current) {
     reports.settled_version.reset();
+    reports.changed_copy_ids.push_back((current != nullptr ? current : previous)->pair_id);
     const auto set_lag = [&](const Copy& copy, std::optional<std::uint64_t> bytes) {
-      if (Node* target = zone_.find_node(NodeId(copy.report.target_node_id())))
+      if (Node* target = zone_.find_node(NodeId(copy.report->target_node_id())))
         ZoneMap::set_candidate_lag(*target, copy.pair_id, bytes);
     };
-    if (previous != nullptr) set_lag(*previous, std::nullopt);
-    if (current != nullptr && !is_copy_in_progress(current->report)) {
-      set_lag(*current, estimate_lag_bytes(current->report));
+    if (previous != nullptr && !is_copy_in_progress(*previous->report))
+      set_lag(*previous, std::nullopt);
+    if (current != nullptr && !is_copy_in_progress(*current->report)) {
+      set_lag(*current, estimate_lag_bytes(*current->report));
     }
   };
   apply_list(reports.copies, std::move(updates),
              report.has_changes() ? &report.changes().removed_copy_ids() : nullptr, follow_change);
-  if (reports.settled_version != ledger_.get_version(node.index)) follow_copies(node, now);
+  if (reports.settled_version != ledger_.get_version(node.index))
+    follow_copies(node, !report.has_changes() || now >= reports.review_at, now);
+  reports.followed_number = report.applied_grants_number();
 }
 
-// Both the grants and the copies are sorted by pair id.
-void TaskTracker::follow_copies(Node& node, Time now) {
+// Both the grants and the copies are sorted by pair id. A storm's reports are frequent, and looking
+// a task up is what costs, so only a review visits those that have no news.
+void TaskTracker::follow_copies(Node& node, bool is_review_due, Time now) {
   NodeReports& reports = get_reports(node.index);
+  if (is_review_due) reports.review_at = now + kReportInterval * 4 / 5;
+  std::vector<PairId> changed_ids = std::exchange(reports.changed_copy_ids, {});
+  std::ranges::sort(changed_ids);
+  const auto has_news = [&](PairId pair_id) {
+    return std::ranges::binary_search(changed_ids, pair_id);
+  };
   bool is_settled = ledger_.is_version_applied(node.index);
   auto copy = reports.copies.begin();
   for (const GrantLedger::Entry& entry : ledger_.get_entries(node.index)) {
@@ -252,22 +264,24 @@ void TaskTracker::follow_copies(Node& node, Time now) {
     while (copy != reports.copies.end() && copy->pair_id < grant.pair_id) ++copy;
     const bool has_copy = copy != reports.copies.end() && copy->pair_id == grant.pair_id;
     if (has_copy && copy->is_settled && grant.purpose == pb::CopyGrant::STANDBY) continue;
-    Task* task = queue_.find_task(grant.pair_id);
+    const bool is_due =
+        is_review_due || entry.first_number > reports.followed_number || has_news(grant.pair_id);
+    Task* task = is_due ? queue_.find_task(grant.pair_id) : nullptr;
     if (task == nullptr || !task->is_assigned_to(node.index, grant.target)) {
       is_settled = false;
-    } else if (!has_copy || copy->report.target_node_id() != zone_.get_node(grant.target).id) {
+    } else if (!has_copy || copy->report->target_node_id() != zone_.get_node(grant.target).id) {
       is_settled = false;
       handle_copy_end(*task, now);
     } else {
-      copy->is_settled = task->is_standby() && !is_copy_in_progress(copy->report);
+      copy->is_settled = task->is_standby() && !is_copy_in_progress(*copy->report);
       is_settled &= copy->is_settled;
-      apply_progress(*task, copy->report, now);
+      apply_progress(*task, *copy->report, now);
     }
   }
   for (const Copy& other : reports.copies) {
-    if (other.is_settled || other.report.state() != pb::CopyReport::CUTTING_OVER) continue;
+    if (!other.is_cutting_over) continue;
     is_settled = false;
-    adopt_cutover(node, other.report, now);
+    if (is_review_due || has_news(other.pair_id)) adopt_cutover(node, *other.report, now);
   }
   reports.settled_version =
       is_settled ? std::optional(ledger_.get_version(node.index)) : std::nullopt;
@@ -276,9 +290,11 @@ void TaskTracker::follow_copies(Node& node, Time now) {
 // A new assignment may continue a copy whose report will not change.
 void TaskTracker::unsettle_copy(NodeIndex source, PairId pair_id) {
   NodeReports& reports = get_reports(source);
-  reports.settled_version.reset();
   const auto copy = std::ranges::lower_bound(reports.copies, pair_id, {}, &Copy::pair_id);
-  if (copy != reports.copies.end() && copy->pair_id == pair_id) copy->is_settled = false;
+  reports.settled_version.reset();
+  if (copy == reports.copies.end() || copy->pair_id != pair_id) return;
+  copy->is_settled = false;
+  reports.changed_copy_ids.push_back(pair_id);
 }
 
 void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time now) {

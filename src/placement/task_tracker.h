@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "placement/admission_policy.h"
@@ -62,7 +63,8 @@ class TaskTracker {
   };
   struct Copy {
     PairId pair_id;
-    pb::CopyReport report;
+    std::unique_ptr<pb::CopyReport> report;
+    bool is_cutting_over = false;
     // It is a standby that needs no decision, and its task has `report`.
     bool is_settled = false;
   };
@@ -72,7 +74,10 @@ class TaskTracker {
     // Those that are in no task, because another node's report contradicted them, or because this
     // node was silent. They are tried again at each of its reports.
     absl::btree_set<PairId> rejected_ids;
-    std::vector<Copy> copies;  // By pair id.
+    std::vector<Copy> copies;              // By pair id.
+    std::vector<PairId> changed_copy_ids;  // Or whose tasks have a new assignment.
+    std::uint64_t followed_number = 0;     // Of the Grants that the node had applied last.
+    Time review_at;                        // Of the copies that are neither changed nor settled.
     // The version of the node's grants for which all its copies are settled.
     std::optional<std::uint64_t> settled_version;
   };
@@ -86,7 +91,7 @@ class TaskTracker {
   void apply_degraded_replica(const Node& node, const DegradedReplica& degraded, Time now);
   void remove_survivor(Task& task, NodeIndex node, Time now);
   void apply_copies(Node& node, const pb::NodeReport& report, Time now);
-  void follow_copies(Node& node, Time now);
+  void follow_copies(Node& node, bool is_review_due, Time now);
   void unsettle_copy(NodeIndex source, PairId pair_id);
   void apply_progress(Task& task, const pb::CopyReport& copy, Time now);
   void adopt_cutover(Node& node, const pb::CopyReport& copy, Time now);

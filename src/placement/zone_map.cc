@@ -39,24 +39,16 @@ KeptCopy to_candidate(const pb::KeptCopyReport& report) {
 }
 
 template <typename Copy, typename Reports, typename OnChange>
-void apply_copies(const Node& node, std::vector<Copy>& copies, ZoneMap::HolderIndex& holders,
+void apply_copies(const Node& node, std::vector<Copy>& copies, HolderIndex& holders,
                   const Reports& reports, const RemovedIds* removed_ids, OnChange on_change) {
   std::vector<Copy> updates;
   updates.reserve(reports.size());
   for (const auto& report : reports) updates.push_back(to_candidate(report));
   apply_list(copies, std::move(updates), removed_ids, [&](const Copy* previous, Copy* current) {
-    if (current == nullptr) holders.erase({previous->pair_id, node.index});
-    if (previous == nullptr) holders.emplace(current->pair_id, node.index);
+    if (current == nullptr) holders.remove_holder(previous->pair_id, node.index);
+    if (previous == nullptr) holders.add_holder(current->pair_id, node.index);
     on_change(previous, current);
   });
-}
-
-void append_holders(const ZoneMap::HolderIndex& index, PairId pair_id,
-                    std::vector<NodeIndex>& holders) {
-  for (auto holder = index.lower_bound({pair_id, 0});
-       holder != index.end() && holder->first == pair_id; ++holder) {
-    holders.push_back(holder->second);
-  }
 }
 
 }  // namespace
@@ -467,19 +459,19 @@ std::vector<const ReportedReplica*> ZoneMap::list_replicas_in_shared_rack(const 
 
 std::vector<NodeIndex> ZoneMap::find_candidate_holders(PairId pair_id) const {
   std::vector<NodeIndex> holders;
-  append_holders(candidate_holders_, pair_id, holders);
+  candidate_holders_.append_holders(pair_id, holders);
   return holders;
 }
 
 std::vector<NodeIndex> ZoneMap::find_copy_holders(PairId pair_id) const {
   std::vector<NodeIndex> holders = find_candidate_holders(pair_id);
-  append_holders(cache_holders_, pair_id, holders);
+  cache_holders_.append_holders(pair_id, holders);
   return holders;
 }
 
 std::vector<NodeIndex> ZoneMap::find_kept_copy_holders(PairId pair_id) const {
   std::vector<NodeIndex> holders;
-  append_holders(kept_copy_holders_, pair_id, holders);
+  kept_copy_holders_.append_holders(pair_id, holders);
   return holders;
 }
 

@@ -13,6 +13,7 @@
 #include "common/status.h"
 #include "placement/domain_index.h"
 #include "placement/group_index.h"
+#include "placement/holder_index.h"
 #include "placement/node.h"
 #include "placement/slow_node_detector.h"
 
@@ -38,7 +39,6 @@ class NameTable {
 class ZoneMap {
  public:
   using FreeIndex = placement::FreeIndex;
-  using HolderIndex = absl::btree_set<std::pair<PairId, NodeIndex>>;
 
   // Adds the node if it is unknown. References to nodes stay valid.
   Node& intern_node(NodeId id) { return nodes_[intern_index(id)]; }
