@@ -3,16 +3,16 @@
 namespace bulkhead {
 namespace {
 
-constexpr std::size_t kVolumeCount = 4000;
+constexpr std::size_t kStormVolumeCount = 4000;
 
 // Node 1 is the primary of all volumes, and node 2 their mirror.
 class FailoverStormTest : public ZoneTest {
  protected:
   void SetUp() override {
-    for (std::size_t index = 0; index < kVolumeCount; ++index) {
+    for (std::size_t index = 0; index < kStormVolumeCount; ++index) {
       start_call(fmt::format("create_volume {{name: 'v{}' size_bytes: 4096}}", index));
     }
-    wait_until([&] { return get_node(NodeId(2)).configs.size() == kVolumeCount; });
+    wait_until([&] { return get_node(NodeId(2)).configs.size() == kStormVolumeCount; });
   }
 
   const ZoneState& get_zone() { return get_leader().controller.get_term()->get_zone(); }
@@ -28,14 +28,14 @@ TEST_F(FailoverStormTest, CutoversOvertakeTheFailoversThatTheyMakeUnnecessary) {
   for (const auto& [id, config] : mirror.configs) {
     mirror.propose(pb::Proposal::CUTOVER, id, Epoch(1), NodeId(3));
   }
-  wait_until([&] { return count_primaries(NodeId(2)) == kVolumeCount; });
+  wait_until([&] { return count_primaries(NodeId(2)) == kStormVolumeCount; });
   // The failovers that were under way have voided the other proposals.
   const VolumeTable::NodeUsage& target = get_zone().volumes.get_node_usage(NodeId(3));
-  EXPECT_GT(target.volume_ids.size(), kVolumeCount / 2);
+  EXPECT_GT(target.volume_ids.size(), kStormVolumeCount / 2);
   EXPECT_EQ(
       target.volume_ids.size() + get_zone().volumes.get_node_usage(NodeId(1)).volume_ids.size(),
-      kVolumeCount);
-  EXPECT_EQ(get_zone().volumes.get_volume_count(), kVolumeCount);
+      kStormVolumeCount);
+  EXPECT_EQ(get_zone().volumes.get_volume_count(), kStormVolumeCount);
 }
 
 }  // namespace
