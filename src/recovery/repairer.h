@@ -166,7 +166,7 @@ class Repairer {
   absl::AnyInvocable<void(PairId)> query_config_;
   std::set<PairId> queried_ids_;  // Until query_timer_ expires.
   Timer query_timer_;
-  SnapshotProber snapshot_prober_{store_, replicas_.get_snapshots()};
+  SnapshotProber snapshot_prober_{store_, replicas_};
   std::map<BlockAddress, Repair> repairs_;
   // Of the holders that are slower than kAttemptTimeout.
   std::map<NodeId, Duration> attempt_timeouts_;

@@ -1,5 +1,7 @@
 #include "recovery/snapshot_prober.h"
 
+#include "recovery/bad_blocks.h"
+
 namespace bulkhead {
 
 void SnapshotProber::probe_block(PairId id, std::uint64_t offset) {
@@ -20,15 +22,25 @@ void SnapshotProber::read_next_block() {
     }
     image.snapshot_id = next->first;
     const pb::HeldSnapshot& held = next->second;
-    if (held.is_partial() || held.is_damaged() || offset >= store_.find_snapshot(image)->size)
-      continue;
+    if (held.is_partial() || offset >= store_.find_snapshot(image)->size) continue;
     auto on_content = [this, image = image, cut_id = held.cut_id()](const ReadResult& content) {
-      if (!content.bad_blocks.empty() && index_.holds_cut(image, cut_id))
-        index_.mark_damaged(image, content.bad_blocks);
-      read_next_block();
+      content.bad_blocks.empty() ? read_next_block() : repair_block(image, cut_id, content);
     };
     return store_.read(image, {offset, kBlockSize}, scope_.wrap(std::move(on_content)));
   }
+}
+
+void SnapshotProber::repair_block(ImageId image, std::uint64_t cut_id, const ReadResult& content) {
+  const std::uint64_t offset = content.bad_blocks.front();
+  auto on_found = [this, image, cut_id, offset](Buffer data) {
+    if (index_.holds_cut(image, cut_id)) {
+      data.empty() ? index_.mark_damaged(image, {offset})
+                   : store_.repair_blocks(image, offset, {.data = std::move(data)});
+    }
+    read_next_block();
+  };
+  find_lost_content(store_, list_images(store_, replicas_, image.pair_id), offset,
+                    content.lost_checksums, scope_.wrap(std::move(on_found)));
 }
 
 }  // namespace bulkhead

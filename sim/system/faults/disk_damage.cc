@@ -77,7 +77,7 @@ std::vector<FaultKind> list_disk_damage_faults() {
        .stage = Stage::kForget},
       {.name = "unacknowledged_rot",
        .inject = damage_unacknowledged_writes,
-       .frequency = 0,
+       .frequency = 0.4,
        .data_loss = DataLoss::kOnVictim},
       {.name = "misdirected_writes", .inject = misdirect_writes, .data_loss = DataLoss::kOnVictim},
       {.name = "scattered_rot",

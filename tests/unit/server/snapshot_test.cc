@@ -576,6 +576,27 @@ TEST_F(ServerSnapshotTest, FormerMemberIsReleasedOnceItHasNoBlockThatTheMembersL
   }
 }
 
+// The former member is gone, and only a standby's head has the block.
+TEST_F(ServerSnapshotTest, SnapshotIsRepairedWithTheBlockThatTheHeadHasReceived) {
+  ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
+  create_snapshot(1);
+  grant_copy(0, 3, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(10s);
+  kill_server(3);
+  kill_server(1);
+  corrupt_blocks(0, 'a');
+  replace_peer(0, 2, pb::CopyGrant::REMIRROR);
+  world.run_for(5s);
+  ASSERT_EQ(read_stored(2, {kVolumeId, SnapshotId(1)}, kFirst), '?');
+  start_server(3);
+  EXPECT_EQ(read_value(volume_, kFirst), 'a');
+  // The fetches that clear the snapshot's damage back off.
+  ASSERT_TRUE(
+      world.run_until([&] { return find_cut_id(0, 1) != 0 && find_cut_id(2, 1) != 0; }, 1h));
+  for (const std::size_t index : {0, 2})
+    EXPECT_EQ(read_stored(index, {kVolumeId, SnapshotId(1)}, kFirst), 'a');
+}
+
 TEST_F(ServerSnapshotTest, RevertWaitsForABlockThatOnlyAFormerMemberHas) {
   diverge_from_snapshot();
   world.run_for(10s);
