@@ -118,6 +118,7 @@ TEST_F(LostChecksumTest, ScrubCountsALossOnlyAfterTheSearch) {
 
 TEST_F(LostChecksumTest, MemberWithoutAChecksumUsesThatOfItsPeer) {
   create_standby(2);
+  world.get_fabric().block_link(get_host(1), get_host(2));  // The peer cannot repair itself.
   corrupt_blocks(1, 'a');
   servers[0].shard->get_store()->repair_blocks(kVolumeId, 0,
                                                {Buffer::allocate_zeroed(kBlockSize), {0}});

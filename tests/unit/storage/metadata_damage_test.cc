@@ -100,7 +100,7 @@ TEST_F(MetadataDamageTest, ScrubRestoresEitherCopyOfAChecksumPage) {
 
 TEST_F(MetadataDamageTest, RestoredChecksumPageDoesNotReplaceALaterOne) {
   for (Tag round = 0; round < 40; ++round) {
-    zero_block(get_checksum_slot_offset(round % 2));
+    zero_block(get_checksum_slot_offset(round / 2 % 2));  // Each write changes the current slot.
     store_->scrub_metadata();
     store_.world.run_for(round * std::chrono::milliseconds(20));
     store_.write(kId, kBlockSize, {1000 + round});
