@@ -145,10 +145,9 @@ std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_lim
   if (read.mask != 0) add_payload(read, size_limit, piece);
   piece.header.set_is_chunk_continued(read.mask != 0);
   if (read.mask != 0) return piece;
-  if (is_version_exact(read)) piece.header.set_version(read.version);
   const bool is_empty = read.range.length == 0;
   finish_read(piece);
-  if (is_empty && sends_empty_runs_) extend_empty_run(piece);
+  if (is_empty) extend_empty_run(piece);
   return piece;
 }
 
@@ -221,15 +220,6 @@ Sequence ChunkSender::find_max_sequence(const ChunkRead& read) const {
   if (version != 0) return version;
   if (is_bug_injected("copy_omits_trim_versions")) return {};
   return read.version == 0 ? read.step.chunk.version : store_.find_replica(pair_id_)->last_sequence;
-}
-
-// A program of feature level 1 skips the chunks whose versions are equal.
-bool ChunkSender::is_version_exact(const ChunkRead& read) const {
-  const std::uint64_t index = read.step.index;
-  const auto bad_block = bad_blocks_.lower_bound(index * kChunkSize);
-  return (bad_block == bad_blocks_.end() || *bad_block / kChunkSize != index) &&
-         read.version == store_.get_chunk_version(pair_id_, index) &&
-         read.version <= store_.find_replica(pair_id_)->committed_sequence;
 }
 
 }  // namespace bulkhead

@@ -33,8 +33,6 @@ class ChunkSender final : public WriteObserver {
   void observe_write(ByteRange range) override;
   [[nodiscard]] CopySchedule& get_schedule() { return schedule_; }
 
-  // Lets one piece clear adjacent chunks.
-  void enable_empty_runs() { sends_empty_runs_ = true; }
   // Queues reads until about `byte_limit` bytes are waiting to be taken.
   void read_ahead(std::uint64_t byte_limit, CopyQueue& queue);
   // The next bad block that take_piece() would replace with an error marker, although its
@@ -80,7 +78,6 @@ class ChunkSender final : public WriteObserver {
   void add_payload(ChunkRead& read, std::uint64_t size_limit, Piece& piece);
   void set_progress(Watermarks::Span progress, Piece& piece);
   [[nodiscard]] Sequence find_max_sequence(const ChunkRead& read) const;
-  [[nodiscard]] bool is_version_exact(const ChunkRead& read) const;
 
   Runtime& runtime_;
   Store& store_;
@@ -92,7 +89,6 @@ class ChunkSender final : public WriteObserver {
   std::uint64_t written_bytes_ = 0;
   std::uint64_t cleaned_bytes_ = 0;
   Sequence sent_watermark_;
-  bool sends_empty_runs_ = false;
   absl::btree_set<std::uint64_t> bad_blocks_;
 };
 

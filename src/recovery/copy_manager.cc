@@ -76,8 +76,8 @@ void CopyManager::update_replica(PairId id) {
   update_retained_node(id);
 }
 
-// A config retains a former member only because a server of format 2 would delete it. One that asks
-// the members what they hold decides that by itself.
+// A config need not retain a former member that asks the members what they hold, because that one
+// decides by itself.
 void CopyManager::update_retained_node(PairId id) {
   const Replica* replica = context_.replicas.find_replica(id);
   if (replica == nullptr || !replica->is_primary() ||

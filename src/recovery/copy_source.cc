@@ -95,7 +95,7 @@ bool CopySource::has_sent_everything() const {
 
 // Marks change until the seal, so they are sent after it.
 std::vector<BadBlock> CopySource::list_unsent_marks(std::size_t limit) const {
-  if (state_ < State::kSealing || !is_sending_marks_) return {};
+  if (state_ < State::kSealing) return {};
   return context_.store.list_bad_blocks(pair_id_, {next_mark_offset_, kMaxVolumeSize}, limit);
 }
 
@@ -128,7 +128,7 @@ std::optional<pb::Proposal> CopySource::get_proposal() const {
   proposal.set_volume_id(pair_id_);
   proposal.set_epoch(sealed_epoch_);
   proposal.set_candidate_node_id(get_target_node_id());
-  // Only a server of format 2 needs this to keep its replica.
+  // See VolumeConfig.retained_node_id.
   proposal.set_retains_removed_member(!sender_->get_bad_blocks().empty() ||
                                       find_replica()->get_bad_block_count() > 0);
   return proposal;
@@ -211,7 +211,7 @@ void CopySource::finish_copy(Replica& replica) {
       context_.replicas.invalidate_uncommitted_writes(replica, write.range);
     }
   }
-  if (is_sending_marks_) context_.replicas.record_copied_marks(replica);
+  context_.replicas.record_copied_marks(replica);
   pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
   pb::FinishCopy& finish = *message.mutable_finish_copy();
   *finish.mutable_config() = replica.get_config();
@@ -549,9 +549,7 @@ void CopySource::handle_chunk_list(const pb::ChunkList& list) {
   pacer_.charge_message(list.ByteSizeLong(), context_.runtime.get_time());
   if (!sender_->get_schedule().add_candidate_list(list)) return restart_copy(kRetryDelay);
   if (state_ == State::kListing) {
-    if (list.accepts_compression() && context_.compresses_pieces) compressor_.emplace();
-    is_sending_marks_ = list.accepts_marks();
-    if (list.accepts_empty_runs()) sender_->enable_empty_runs();
+    if (context_.compresses_pieces) compressor_.emplace();
     if (list.accepts_block_queries()) {
       finder_ = std::make_unique<LostBlockFinder>(context_.store, context_.replicas,
                                                   *find_replica(), [this] { schedule_step(); });

@@ -128,7 +128,6 @@ class CopySource {
   CallbackScope attempt_scope_;
   std::optional<ChunkSender::Piece> next_piece_;
   Time next_piece_due_at_;
-  bool is_sending_marks_ = false;  // A target of format 2 has none.
   std::uint64_t next_mark_offset_ = 0;
   bool is_list_requested_ = false;
   Time next_progress_at_ = Time::min();
@@ -137,7 +136,7 @@ class CopySource {
   std::uint64_t acknowledged_count_ = 0;
   std::optional<std::uint64_t> first_pass_count_;  // The pieces sent until little was left.
   WriteThrottle throttle_;
-  std::optional<PieceCompressor> compressor_;  // If the target accepts compression.
+  std::optional<PieceCompressor> compressor_;
   std::uint64_t sampled_written_bytes_ = 0;
   std::uint64_t written_bytes_per_second_ = 0;
   Time write_rate_sampled_at_;

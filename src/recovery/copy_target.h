@@ -43,7 +43,6 @@ class CopyTarget {
     Time paused_until = Time::min();  // See StandbyPacer. It delays acknowledgements.
     bool is_flush_pending = false;
     bool is_out_of_space = false;  // For what it shares with clones, or has to keep.
-    bool is_source_of_level1 = false;
     CopySourceFacts source_facts;
     // The blocks that a checksum has shown to differ from those that the source has lost.
     std::set<std::uint64_t> outdated_offsets;

@@ -55,10 +55,7 @@ BlockMatch match_request(const Store& store, const ReplicaTable& replicas, const
                                  replica->find_uncommitted_write(range) > request.last_sequence();
     return is_current && !has_later_write ? BlockMatch::kExact : BlockMatch::kNone;
   }
-  // A program of format 2 sends no history, and asks only the member that its cutover removed.
-  const PairHistory history = request.has_history()
-                                  ? PairHistory(request.history(), Epoch(request.cutover_epoch()))
-                                  : replica->get_history();
+  const PairHistory history(request.history(), Epoch(request.cutover_epoch()));
   const BlockOrigin origin{Epoch(request.epoch()), Sequence(request.committed_sequence()),
                            request.has_uncommitted_write()};
   if (replica->get_record().is_partial())

@@ -46,12 +46,9 @@ pb::CopyProgress derive_former_progress(const Replica& former_member) {
 std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate,
                                                         const pb::BeginCopy& begin) {
   pb::CopyProgress progress;
-  // A source of feature level 1 sends no trims.
-  progress.set_oldest_listable_sequence(begin.has_last_sequence() ? begin.oldest_listable_sequence()
-                                                                  : std::uint64_t{kUnknownVersion});
+  progress.set_oldest_listable_sequence(begin.oldest_listable_sequence());
   const pb::ReplicaRecord& record = candidate.get_record();
-  if (!begin.has_last_sequence() || record.is_suspect() || record.is_unverified() ||
-      !is_history_continued(candidate, begin)) {
+  if (record.is_suspect() || record.is_unverified() || !is_history_continued(candidate, begin)) {
     return progress;
   }
   Watermarks watermarks = candidate.get_watermarks();

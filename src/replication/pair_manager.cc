@@ -56,8 +56,7 @@ bool is_stale(const pb::SyncState& member, const pb::SyncState& peer) {
 // Every writer number that a client was offered is on both members. A higher one on `other` is then
 // a claim that never completed, and an old disk may bring it back after its reuse.
 bool has_authoritative_number(const pb::SyncState& member, const pb::SyncState& other) {
-  if (!member.announces_writers() || member.is_suspect() || member.is_unusable() ||
-      member.is_unverified()) {
+  if (member.is_suspect() || member.is_unusable() || member.is_unverified()) {
     return false;
   }
   const bool is_other_outdated = other.is_suspect() || other.is_unusable();
@@ -286,7 +285,7 @@ void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& m
     if (flushed == nullptr) return;
     flushed->finish_sync_flush();
     if (reconcile_with_peer(*flushed, message.sync_request())) {
-      replicas_.pair_replica(*flushed, message.sync_request().announces_writers());
+      replicas_.pair_replica(*flushed);
     } else {
       abandon_sync(*flushed);
     }
@@ -314,7 +313,7 @@ void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& mes
   if (!message.sync_reply().has_config())
     replicas_.get_trust().weigh_evidence(replica, {.is_peer_lost = true});
   if (reconcile_with_peer(replica, message.sync_reply()) && message.sync_reply().is_paired()) {
-    replicas_.pair_replica(replica, /*are_writers_announced=*/true);
+    replicas_.pair_replica(replica);
   } else {
     abandon_sync(replica);
   }
@@ -369,7 +368,6 @@ bool PairManager::reconcile_with_peer(Replica& replica, const pb::SyncState& pee
     return false;
   }
   replicas_.set_writer_number(replica, merge_writer_numbers(local, peer));
-  replica.set_synced_attachment_number(peer.config().attachment_number());
   return true;
 }
 

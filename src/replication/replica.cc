@@ -318,7 +318,7 @@ void Replica::abandon_sync() {
   sync_progressed_at_ = Time::min();
 }
 
-bool Replica::pair(bool are_writers_announced) {
+bool Replica::pair() {
   const Sequence sequence = stored_.last_sequence;
   BULKHEAD_CHECK(
       pairing_.state == PairState::kSyncing && can_pair() && stored_.committed_sequence == sequence,
@@ -331,9 +331,8 @@ bool Replica::pair(bool are_writers_announced) {
   has_paired_ = true;
   has_every_write_ = is_primary();
   has_last_paired_as_primary_ = is_primary();
-  const bool is_changed =
-      record_.writer_id() != 0 || record_.has_writer_id() != are_writers_announced;
-  are_writers_announced ? record_.set_writer_id(0) : record_.clear_writer_id();
+  const bool is_changed = record_.writer_id() != 0 || !record_.has_writer_id();
+  record_.set_writer_id(0);
   return verify() || is_changed;
 }
 

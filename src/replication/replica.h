@@ -276,12 +276,6 @@ class Replica {
                                   (record_.writer_id() == 0 || record_.writer_id() == writer_id));
   }
 
-  // The peer has no write of an earlier attachment that this replica lacks. 0 after a restart.
-  [[nodiscard]] std::uint64_t get_synced_attachment_number() const {
-    return synced_attachment_number_;
-  }
-  void set_synced_attachment_number(std::uint64_t number) { synced_attachment_number_ = number; }
-
   // Data.
   [[nodiscard]] bool contains(ByteRange range) const { return is_block_range(range, stored_.size); }
   // The last write to `range` that may be on this replica only, or 0.
@@ -330,7 +324,7 @@ class Replica {
   bool verify();
   void mark_suspect();
   // Returns whether the record has changed.
-  bool pair(bool are_writers_announced);
+  bool pair();
   void unpair(Time now);
   void seal(bool is_for_peer);
   void complete_copy(NodeId source_id, const pb::FinishCopy& finish);
@@ -379,7 +373,6 @@ class Replica {
   std::uint64_t requested_confirmation_ = 0;
   std::uint64_t received_confirmation_ = 0;
   std::uint64_t session_generation_ = 0;
-  std::uint64_t synced_attachment_number_ = 0;
   ReplicaLoad load_;
   std::vector<WriteObserver*> write_observers_;
   CallbackScope scope_;

@@ -266,9 +266,9 @@ void ReplicaTable::commit_writes(Replica& replica, Sequence sequence) {
   if (sequence > replica.get_stored().committed_sequence) store_.commit(replica.get_id(), sequence);
 }
 
-void ReplicaTable::pair_replica(Replica& replica, bool are_writers_announced) {
+void ReplicaTable::pair_replica(Replica& replica) {
   commit_writes(replica, replica.get_stored().last_sequence);
-  if (replica.pair(are_writers_announced)) save_record(replica);
+  if (replica.pair()) save_record(replica);
   notify_change(replica.get_id());
 }
 

@@ -56,7 +56,7 @@ class ReplicaTable {
   void record_sent_substitute(Replica& replica, Sequence sequence);
   void record_received_substitute(Replica& replica, Sequence sequence);
   void commit_writes(Replica& replica, Sequence sequence);
-  void pair_replica(Replica& replica, bool are_writers_announced);
+  void pair_replica(Replica& replica);
   void unpair_replica(Replica& replica);
   void set_writer(Replica& replica, std::uint64_t writer_id);
   void raise_writer_number(Replica& replica, std::uint64_t writer_number);

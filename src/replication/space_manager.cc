@@ -23,11 +23,6 @@ bool is_evictable_copy(const pb::BeginCopy& begin) {
          begin.config().placement_rules().standby() != pb::PlacementRules::RESERVED;
 }
 
-// A source of feature level 1 seals without beginning its standby again as a candidate.
-bool needs_reservation(const pb::BeginCopy& begin) {
-  return !is_evictable_copy(begin) || !begin.has_last_sequence();
-}
-
 SpaceManager::Eviction get_eviction(const pb::BeginCopy& begin) {
   return is_evictable_copy(begin) ? SpaceManager::Eviction::kCaches
                                   : SpaceManager::Eviction::kStandbys;
@@ -254,11 +249,11 @@ Status SpaceManager::allocate_candidate(const pb::ReplicaRecord& record,
   const PairId id(record.config().volume_id());
   const std::uint64_t size = record.config().size_bytes();
   if (store_.find_replica(id) == nullptr) {
-    if (!needs_reservation(begin)) return create_unreserved_replica(record);
+    if (is_evictable_copy(begin)) return create_unreserved_replica(record);
     return allocate(size, get_eviction(begin),
                     [&] { return store_.create_replica(id, size, encode_record(record)); });
   }
-  if (needs_reservation(begin) && !try_reserve_replica(id, get_eviction(begin))) {
+  if (!is_evictable_copy(begin) && !try_reserve_replica(id, get_eviction(begin))) {
     return make_error(StatusCode::kResourceExhausted, "no space to reserve volume {}",
                       format_volume_id(id));
   }
@@ -284,7 +279,7 @@ Status SpaceManager::create_unreserved_replica(const pb::ReplicaRecord& record) 
 Status SpaceManager::fit_candidate(Replica& candidate, const pb::BeginCopy& begin) {
   const PairId id = candidate.get_id();
   // A former member's copy that still has snapshots keeps its reservation.
-  if (!needs_reservation(begin)) store_.set_replica_reserved(id, false).IgnoreError();
+  if (is_evictable_copy(begin)) store_.set_replica_reserved(id, false).IgnoreError();
   resize_replica(candidate, get_eviction(begin));
   if (candidate.get_stored().size < get_reserved_size(begin.config())) {
     return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",

@@ -270,10 +270,12 @@ class Testbed:
 
     def export_replica(self, volume_id: str, data_directory: Path, segment_index: int = 0) -> bytes:
         image_path = self.cluster.directory / "export.raw"
+        # Only the later release reads the disks of both.
+        program = next(iter(self.cluster.upgraded_programs.values()), None)
         try:
             self.cluster.run_program("volume", "export", volume_id, "--output", str(image_path),
                                      "--disk", str(data_directory / "disk"),
-                                     *self.make_segment_option(segment_index))
+                                     *self.make_segment_option(segment_index), program=program)
             return image_path.read_bytes()
         finally:
             image_path.unlink(missing_ok=True)
