@@ -10,6 +10,9 @@ MEGABYTE = 1_000_000
 REJOIN_SHARE = 0.0052
 # What both hops of a zone's whole peak load take of it: 5.3% of the default budget.
 RELAY_SHARE = 0.0106
+# A server allocates a replica's space in units of this.
+CHUNK_SIZE = 256 * KIB
+BLOCK_SIZE = 4 * KIB
 ZONES = ("a", "b", "c")
 
 
@@ -63,6 +66,12 @@ class Parameters:
     # Of zones b and c, the API and its probe, which would share no host with zone a. At 0 on two
     # cores, zone a's recovery keeps them waiting for a processor (journal/test-reliability.md).
     healthy_zone_niceness: int = 0
+
+    @property
+    def filled_bytes(self) -> int:
+        """What the fill writes to each volume of zone a."""
+        sparse_size = max(self.sparse_fill_size - self.fill_sizes[0], 0)
+        return self.fill_sizes[0] + sparse_size // CHUNK_SIZE * BLOCK_SIZE
 
     @property
     def budget_bytes_per_second(self) -> float:

@@ -6,18 +6,15 @@ from collections import defaultdict
 from itertools import pairwise
 from typing import Any
 
-from harness import KIB
 from harness.api import ApiLoad
 from scenarios import measures
 from scenarios.operator_api import Listing
-from scenarios.parameters import ZONES
+from scenarios.parameters import CHUNK_SIZE, ZONES
 from scenarios.resources import set_session_niceness
 from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
 from scenarios.testbed import Testbed, wait_for_api
 
 API_P99_LIMIT_MS = 200
-# A server rounds a replica's size up to this.
-CHUNK_SIZE = 256 * KIB
 # What a server did this long ago is in placement's status: a grant's term and a report's interval.
 STATUS_AGE_SECONDS = 2
 
@@ -138,9 +135,14 @@ def check_space(run: Run) -> None:
         return float(100 * max(
             server["provisioned_bytes"] / server["capacity_bytes"] for server in servers))
 
+    # The pause before the check of the disks would keep the copy of a move that is under way.
+    def is_settled() -> bool:
+        return get_provisioned_percentage() <= 100 and all(
+            entry["purpose"] != "overcommit"
+            for entry in run.testbed.api.get_recovery_status(entry_limit=1000)["entries"])
+
     try:
-        wait_for_api(lambda: get_provisioned_percentage() <= 100, "no server is overcommitted",
-                     RECOVERY_TIMEOUT_SECONDS)
+        wait_for_api(is_settled, "no server is overcommitted", RECOVERY_TIMEOUT_SECONDS)
     except TimeoutError as error:
         run.record_event(str(error))
     run.result.add_check("fullest server at the end: provisioned, % of its capacity",

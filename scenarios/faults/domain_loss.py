@@ -9,8 +9,7 @@ from harness import MIB, Process
 from scenarios.faults.base import Scenario, find_maximum
 from scenarios.faults.link_flap import PERIOD_SECONDS
 from scenarios.measures import compute_counter_increase, summarize_stalls
-from scenarios.parameters import MEGABYTE, REJOIN_SHARE, Parameters
-from scenarios.promises import CHUNK_SIZE
+from scenarios.parameters import CHUNK_SIZE, MEGABYTE, REJOIN_SHARE, Parameters
 from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
 from scenarios.testbed import CONTROL_PLANE_ROLES, Testbed, get_names, wait_for_api
 
@@ -21,8 +20,8 @@ PROVISIONED_FRACTION = 0.92
 MAX_STANDBY_WRITTEN_FRACTION = 0.7
 # kInventoryTimeout in src/placement/timing.h, and a margin.
 SWEEP_SECONDS = 6
-# A standby counts as 1 MiB of provisioned space, so those of smaller volumes would not fit in 8%.
-VOLUME_SIZE = 30 * CHUNK_SIZE
+# A standby and a credit each take at least 1 MiB, which would distort the fill of smaller volumes.
+VOLUME_SIZE = 64 * MIB
 SMALL_SERVER_COUNT = 9
 # A returned server keeps a standby that nobody continues for this long, and then only as a cache.
 ABANDONED_COPY_SECONDS = 15
@@ -31,6 +30,10 @@ ABANDONED_COPY_SECONDS = 15
 def is_in_lost_domain(process: Process) -> bool:
     """The first one, as `dev up --domains` deals them, also in a control without labels."""
     return int(process.name.rsplit("-", 1)[1]) % DOMAIN_COUNT == 1
+
+
+def compute_copy_floor(parameters: Parameters, volume_count: int) -> float:
+    return volume_count * parameters.filled_bytes / parameters.copy_bytes_per_second
 
 
 class DomainLoss(Scenario):
@@ -48,29 +51,27 @@ class DomainLoss(Scenario):
 
     @classmethod
     def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
-        """Volumes are small, so that the written share is real, and copying them all would take
-        longer than the outage."""
+        """Scales the copy limit, so that copying the lost data would outlast the outage."""
         written_fraction = parameters.written_fraction or 0.5
-        volume_size = parameters.volume_size if size == "full" else VOLUME_SIZE
-        written_size = math.ceil(round(written_fraction * volume_size) / CHUNK_SIZE) * CHUNK_SIZE
-        # Three copies of thousands of volumes would not fit on one machine.
-        fill_size = written_size if size in ("small", "full") else CHUNK_SIZE
+        written_size = math.ceil(round(written_fraction * VOLUME_SIZE) / CHUNK_SIZE) * CHUNK_SIZE
+        # The rest has one block in each chunk, so that three copies fit on one machine.
+        fill_size = min(written_size, {"small": 2 * MIB, "full": VOLUME_SIZE}.get(size, CHUNK_SIZE))
         server_count = (SMALL_SERVER_COUNT if size == "small"
                         else math.ceil(parameters.server_counts[0] / DOMAIN_COUNT) * DOMAIN_COUNT)
         slot_count = math.ceil(
             2 * parameters.volume_counts[0] / parameters.server_counts[0] / PROVISIONED_FRACTION)
         volume_count = int(PROVISIONED_FRACTION * slot_count * server_count / 2)
-        lost_bytes = 2 * volume_count * fill_size / DOMAIN_COUNT
+        parameters = replace(parameters, fill_sizes=(fill_size, *parameters.fill_sizes[1:]),
+                             sparse_fill_size=written_size, written_fraction=written_fraction)
+        lost_bytes = 2 * volume_count * parameters.filled_bytes / DOMAIN_COUNT
         bandwidth = 125 * MEGABYTE
         copy_fraction = (lost_bytes / (1.25 * OUTAGE_SECONDS * parameters.time_scale)
                          / (server_count * bandwidth))
         return replace(
             parameters, domain_count=0 if parameters.variant == "no-domains" else DOMAIN_COUNT,
             server_counts=(server_count, 3, 3), volume_counts=(volume_count, 3, 3),
-            volume_size=volume_size, large_volume_sizes=(),
-            server_capacity=math.ceil(slot_count * volume_size / MIB) * MIB,
-            fill_sizes=(fill_size, *parameters.fill_sizes[1:]), written_fraction=written_fraction,
-            sparse_fill_size=written_size,
+            volume_size=VOLUME_SIZE, large_volume_sizes=(),
+            server_capacity=slot_count * VOLUME_SIZE,
             writer_fraction=1, writes_at_mark=True, server_bandwidth=bandwidth,
             budget_fraction=REJOIN_SHARE + copy_fraction, copy_fraction=copy_fraction)
 
@@ -103,7 +104,7 @@ class DomainLoss(Scenario):
             is_final = (counts[-1] == testbed.parameters.volume_counts[0]
                         or len(counts) > 4 and counts[-1] <= counts[-5])
             return is_final and bool(
-                status["copied_bytes_total"] >= counts[-1] * testbed.parameters.fill_sizes[0])
+                status["copied_bytes_total"] >= counts[-1] * testbed.parameters.filled_bytes)
 
         wait_for_api(is_settled, "the standbys are filled", 10 * RECOVERY_TIMEOUT_SECONDS)
         self.standby_count = counts[-1]
@@ -165,8 +166,7 @@ class DomainLoss(Scenario):
             "write_stall": stalls, "outage_seconds": self.outage_seconds,
             "standby_count": self.standby_count, "affected_volume_count": len(affected_ids),
             "volume_count_waiting_at_the_return": len(waiting_ids),
-            "copy_floor_seconds": (run.sum_stored_bytes(affected_ids)
-                                   / run.parameters.copy_bytes_per_second),
+            "copy_floor_seconds": compute_copy_floor(run.parameters, len(affected_ids)),
             "recovery_bytes": compute_counter_increase(
                 run.monitor.counters, self.started_at, self.returned_at)}
         self._evaluate_return(run, affected_ids)
@@ -175,7 +175,7 @@ class DomainLoss(Scenario):
         self, run: Run, stalls: dict[str, float | None], recovered_ids: set[str]
     ) -> None:
         if (run.parameters.written_fraction or 0) > MAX_STANDBY_WRITTEN_FRACTION:
-            floor = run.sum_stored_bytes(recovered_ids) / run.parameters.copy_bytes_per_second
+            floor = compute_copy_floor(run.parameters, len(recovered_ids))
             run.result.add_target(
                 "write stall of the volumes that found space: max, s",
                 find_maximum(run.list_stalls(recovered_ids, self.started_at)), "<=", 1.25 * floor)
@@ -195,4 +195,4 @@ class DomainLoss(Scenario):
         run.result.measures["after_the_return"] = {
             "seconds_to_full_redundancy": self.redundant_at - self.returned_at,
             "recovery_bytes": sent_bytes,
-            "affected_stored_bytes": run.sum_stored_bytes(affected_ids)}
+            "affected_stored_bytes": len(affected_ids) * run.parameters.filled_bytes}
