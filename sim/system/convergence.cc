@@ -126,7 +126,7 @@ std::optional<Violation> check_space(const Zone& zone, const DurabilityChecker& 
     const bool is_needed = is_cached || is_kept ||
                            record.primary_node_id() == store.get_node_id() ||
                            record.mirror_node_id() == store.get_node_id() ||
-                           (replica != nullptr && replica->get_record().is_standby());
+                           (replica != nullptr && replica->is_standby());
     // A rebuild writes no tombstone, so it leaves a former member's replica of a deleted volume.
     if ((record.is_deleted() || !is_needed) &&
         !zone.was_deleted_before_restore(get_volume_id(id))) {

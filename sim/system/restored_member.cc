@@ -49,8 +49,7 @@ std::map<PairId, Sequence> RestoredMember::read_last_sequences() const {
 Sequence RestoredMember::find_standby_watermark(PairId id) const {
   for (const Shard* shard : zone_.list_shards()) {
     const Replica* replica = shard->get_node()->get_replicas().find_replica(id);
-    if (replica != nullptr && replica->get_record().is_standby())
-      return replica->get_watermarks().get_highest();
+    if (replica != nullptr && replica->is_standby()) return replica->get_watermarks().get_highest();
   }
   return {};
 }

@@ -16,7 +16,7 @@ const pb::FetchBlock& get_block_request(const pb::PeerMessage& message) {
 // lacks them if the cutover has failed.
 bool may_hold_later_write(const Store& store, const Replica& former,
                           const pb::FetchBlock& request) {
-  if (!former.get_record().is_unused_copy() || !request.has_last_sequence() ||
+  if (!former.is_unused_copy() || !request.has_last_sequence() ||
       former.get_stored().last_sequence <= request.last_sequence()) {
     return false;
   }
@@ -58,7 +58,7 @@ BlockMatch match_request(const Store& store, const ReplicaTable& replicas, const
   const PairHistory history(request.history(), Epoch(request.cutover_epoch()));
   const BlockOrigin origin{Epoch(request.epoch()), Sequence(request.committed_sequence()),
                            request.has_uncommitted_write()};
-  if (replica->get_record().is_partial())
+  if (replica->is_partial())
     return match_kept_block(store, *replica, sender, history, request.offset(), origin);
   const BlockMatch match = match_block(*replica, history, request.offset(), origin);
   return may_hold_later_write(store, *replica, request) ? std::min(match, BlockMatch::kAcknowledged)
@@ -94,8 +94,8 @@ void read_block(Store& store, const ReplicaTable& replicas, const Replica& holde
 // Whether `former` is the member whose removal ended the pair in which the block was found bad.
 bool is_removed_member(const Store& store, const Replica& former, const pb::FetchBlock& request) {
   const pb::ReplicaRecord& record = former.get_record();
-  if (record.is_unused_copy() || (record.is_partial() && !record.has_kept_blocks())) return false;
-  const Epoch cutover_epoch(record.is_partial() ? record.kept_blocks().cutover_epoch()
+  if (former.is_unused_copy() || (former.is_partial() && !record.has_kept_blocks())) return false;
+  const Epoch cutover_epoch(former.is_partial() ? record.kept_blocks().cutover_epoch()
                                                 : record.cutover_epoch());
   // The node of an image may have been the source of a later cutover, with another replica.
   if (former.is_image() && cutover_epoch != request.epoch() &&

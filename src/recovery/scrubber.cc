@@ -17,8 +17,7 @@ std::int64_t to_unix_ms(WallTime time) { return to_milliseconds(time.time_since_
 
 // A former member cannot be repaired, and a complete candidate is about to be audited as a member.
 bool is_scrubbed(const Replica& replica) {
-  return replica.is_intact() || (replica.get_role() == ReplicaRole::kCandidate &&
-                                 replica.get_record().completed_epoch() == 0);
+  return replica.is_intact() || (replica.is_incomplete_candidate());
 }
 
 bool needs_audit(const Replica* replica) {

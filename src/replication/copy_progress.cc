@@ -27,13 +27,13 @@ CopySourceFacts describe_copy_source(NodeId source_id, const pb::BeginCopy& begi
 
 pb::CopyProgress derive_former_progress(const Replica& former_member) {
   const pb::ReplicaRecord& record = former_member.get_record();
-  if (record.is_partial() && record.has_kept_blocks() && !record.is_suspect() &&
+  if (former_member.is_partial() && record.has_kept_blocks() && !record.is_suspect() &&
       !record.is_unverified()) {
     return record.copy_progress();
   }
-  if (record.is_partial() || former_member.get_integrity() > Integrity::kPresumed) return {};
+  if (former_member.is_partial() || former_member.get_integrity() > Integrity::kPresumed) return {};
   // Its completion has counted the source's uncommitted writes as committed.
-  if (record.is_unused_copy()) return record.copy_progress();
+  if (former_member.is_unused_copy()) return record.copy_progress();
   const StoredReplica& stored = former_member.get_stored();
   Watermarks watermarks({.sequence = stored.committed_sequence});
   watermarks.restrict_to(stored.oldest_listable_sequence, stored.last_sequence);

@@ -59,8 +59,7 @@ pb::PeerMessage FormerMemberPoller::make_request(const Replica& former) const {
   *request.mutable_former_member() = self_;
   // The sequence numbers of a copy that never was in a pair are no evidence against the members.
   // An imported image has none that is known to be committed.
-  const pb::ReplicaRecord& record = former.get_record();
-  if (record.is_partial() || record.is_unused_copy() || record.has_kept_blocks())
+  if (former.is_partial() || former.is_unused_copy() || former.get_record().has_kept_blocks())
     request.clear_committed_sequence();
   if (names_member(former.get_config(), replicas_.get_node_id())) {
     request.clear_config();

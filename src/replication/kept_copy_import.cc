@@ -25,11 +25,8 @@ pb::ReplicaRecord describe_preserved_head(const pb::ReplicaRecord& owner) {
 
 // The next copy then decides whether it needs an image.
 void convert_to_former_member(pb::ReplicaRecord& record) {
-  record.clear_is_candidate();
-  record.clear_is_standby();
-  if (record.is_unused_copy()) return;
-  record.set_is_partial(true);
-  record.set_is_stale(true);
+  if (record.is_unused_copy()) return encode_state(ReplicaState::kUnusedCopy, record);
+  encode_state(ReplicaState::kPartialFormerMember, record);
   if (record.has_kept_blocks()) return;
   record.clear_history();
   record.clear_cutover_epoch();
@@ -52,7 +49,7 @@ void KeptCopyImporter::import_record(PairId store_id, pb::ReplicaRecord& record)
     store_.reset_sequence(store_id, sequence, sequence);
     if (sequence != 0) return;
     record.clear_kept_blocks();
-    record.set_is_partial(true);
+    encode_state(ReplicaState::kPartialFormerMember, record);
     record.set_has_replaced_blocks(true);
   } else {
     if (record.is_candidate() && record.completed_epoch() == 0) convert_to_former_member(record);

@@ -23,11 +23,6 @@ bool has_pending_revert(const pb::VolumeConfig& config) {
 
 }  // namespace
 
-bool names_member(const pb::VolumeConfig& config, NodeId node_id) {
-  return !config.is_deleted() &&
-         (config.primary().node_id() == node_id || config.mirror().node_id() == node_id);
-}
-
 Epoch get_member_epoch(const pb::ReplicaRecord& record, bool is_member) {
   if (is_member && !record.is_stale() && !record.is_retained_image())
     return Epoch(record.config().epoch());
@@ -41,15 +36,26 @@ Replica::Replica(NodeId node_id, std::uint64_t instance, pb::ReplicaRecord recor
       instance_(instance),
       record_(std::move(record)),
       stored_(stored),
-      role_(derive_role()),
+      state_(decode_state(record_, node_id)),
       unpaired_at_(now) {}
 
-ReplicaRole Replica::derive_role() const {
-  if (is_image()) return ReplicaRole::kFormerMember;
-  if (record_.is_candidate()) return ReplicaRole::kCandidate;
-  if (get_config().primary().node_id() == node_id_) return ReplicaRole::kPrimary;
-  if (get_config().mirror().node_id() == node_id_) return ReplicaRole::kMirror;
-  return ReplicaRole::kFormerMember;
+ReplicaRole Replica::get_role() const {
+  if (is_member()) return is_primary() ? ReplicaRole::kPrimary : ReplicaRole::kMirror;
+  return is_candidate() ? ReplicaRole::kCandidate : ReplicaRole::kFormerMember;
+}
+
+void Replica::check_transition(ReplicaState state) const {
+  BULKHEAD_CHECK(!is_image() && is_permitted_transition(state_, state),
+                 "pair {:016x}: a replica cannot go from {} to {}", id_, get_state_name(state_),
+                 get_state_name(state));
+}
+
+void Replica::set_state(ReplicaState state) {
+  check_transition(state);
+  state_ = state;
+  encode_state(state, record_);
+  BULKHEAD_CHECK(decode_state(record_, node_id_) == state,
+                 "pair {:016x}: the record contradicts the state {}", id_, get_state_name(state));
 }
 
 PairHistory Replica::get_history() const {
@@ -72,14 +78,13 @@ DisposalFacts Replica::collect_disposal_facts(DisposalFacts::Cause cause) const 
     return found != member_reports_.end() ? std::optional(found->second) : std::nullopt;
   };
   Kind kind = is_member() ? Kind::kMember : Kind::kFormerMember;
-  if (role_ == ReplicaRole::kCandidate) {
-    kind = record_.completed_epoch() != 0 ? Kind::kCompleteCandidate : Kind::kIncompleteCandidate;
-  }
+  if (is_candidate())
+    kind = is_complete_copy() ? Kind::kCompleteCandidate : Kind::kIncompleteCandidate;
   return {.kind = kind,
           .cause = cause,
           .position = get_position(),
-          .is_partial = record_.is_partial(),
-          .is_unused_copy = record_.is_unused_copy(),
+          .is_partial = is_partial(),
+          .is_unused_copy = is_unused_copy(),
           .has_kept_blocks = record_.has_kept_blocks(),
           .has_replaced_blocks = record_.has_replaced_blocks(),
           .is_beside_member = is_image() && names_member(get_config(), node_id_),
@@ -100,7 +105,7 @@ Disposal Replica::decide_release() const {
 
 bool Replica::may_have_reverted_after(Sequence sequence) const {
   // A copy has no record of its source's revert, but lists no change from before it.
-  if (record_.is_unused_copy()) return stored_.oldest_listable_sequence > sequence;
+  if (is_unused_copy()) return stored_.oldest_listable_sequence > sequence;
   // The store takes a revert to an empty segment for a trim.
   const pb::SnapshotRecord& last = record_.last_snapshot_record();
   return stored_.revert_sequence > sequence ||
@@ -115,9 +120,8 @@ bool Replica::may_hold_reverted_block() const {
 }
 
 bool Replica::is_kept_copy() const {
-  if (role_ == ReplicaRole::kCandidate) return false;
-  if (record_.is_partial())
-    return is_former_member() && (!cut_ids_.empty() || record_.has_kept_blocks());
+  if (is_candidate()) return false;
+  if (is_partial()) return is_former_member() && (!cut_ids_.empty() || record_.has_kept_blocks());
   return is_former_member() || is_awaiting_witness() || get_integrity() > Integrity::kPresumed;
 }
 
@@ -128,11 +132,18 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
                  config.epoch(), config.version(), get_epoch(), get_config().version());
   const bool is_named = names_member(config, node_id_);
   if (is_intact()) record_.set_member_epoch(get_epoch());
-  if (record_.is_candidate()) {
-    if (is_named || config.retained_node_id() == node_id_) promote_candidate(config);
+  ReplicaState state = state_;
+  if (is_candidate()) {
+    if (is_named || config.retained_node_id() == node_id_) {
+      state = promote_candidate(config) ? ReplicaState::kMember : ReplicaState::kPartialMember;
+    } else if (is_complete_copy() && config.epoch() > get_epoch()) {
+      // It has lost its race, and keeps its chunks for the next attempt.
+      state = ReplicaState::kUnusedCandidate;
+    }
   } else if (config.primary().node_id() == node_id_ && config.epoch() == config.history_id() &&
-             config.epoch() > get_epoch() && !record_.is_partial()) {
+             config.epoch() > get_epoch() && !is_partial()) {
     promote_kept_copy(config);
+    state = ReplicaState::kMember;
   } else if (is_named && !have_same_members(config, get_config())) {
     // Both members of a new pair took part in its cutover. One that has no record of that has lost
     // it, or the config does not descend from its history.
@@ -147,13 +158,14 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
     // A copy onto the source's own peer changes no member, so any later epoch ends its cutover.
     // The peer stays stale unless its copy is complete.
     if (is_sealed() && record_.is_sealed_for_peer()) adopt_cutover(get_epoch());
-    if (is_copy_target() && record_.completed_epoch() != 0) finish_rebuild();
+    if (is_complete_copy()) {
+      finish_rebuild();
+      state = ReplicaState::kMember;
+    }
   }
   if (is_named && config.history_id() != get_history().get_id()) record_.set_is_stale(true);
 
-  // A candidate that lost its race keeps its chunks for the next attempt.
   if (config.epoch() > get_epoch()) {
-    if (record_.is_candidate() && record_.completed_epoch() != 0) record_.set_is_unused_copy(true);
     record_.clear_completed_epoch();
     record_.clear_source_node_id();
     record_.clear_pending_cutover();
@@ -174,13 +186,16 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
     record_.clear_detached_attachment_number();
   }
   // Only a copy that begins on a member may go on there.
-  if (!record_.is_candidate() && !have_same_members(config, get_config()) &&
+  if (!is_candidate_state(state) && !have_same_members(config, get_config()) &&
       (is_member() || is_named)) {
     record_.clear_copy_progress();
     record_.clear_kept_blocks();
   }
   *record_.mutable_config() = config;
-  role_ = derive_role();
+  // The config decides between the states of a member and those of a former member.
+  encode_state(state, record_);
+  set_state(decode_state(record_, node_id_));
+  if (is_partial() && is_bug_injected("promote_incomplete_copy")) record_.clear_is_stale();
   if (is_member() && get_integrity() == Integrity::kProven) verify();
 }
 
@@ -195,44 +210,27 @@ void Replica::adopt_cutover(Epoch sealed_epoch) {
   record_.set_writer_id(0);
 }
 
-void Replica::promote_candidate(const pb::VolumeConfig& config) {
+bool Replica::promote_candidate(const pb::VolumeConfig& config) {
   // An old disk may hold a copy from the member that lost the race in the same epoch. It counts
   // that member's uncommitted writes, whose sequence numbers the new pair reuses.
   const bool is_from_loser =
       names_member(config, node_id_) && !names_member(config, NodeId(record_.source_node_id()));
-  if (record_.completed_epoch() != 0 && !is_from_loser) {
-    adopt_cutover(Epoch(record_.completed_epoch()));
-  } else {
-    set_history({});
-    record_.set_is_partial(true);
-    record_.set_is_stale(!is_bug_injected("promote_incomplete_copy"));
-  }
-  record_.set_is_candidate(false);
-  record_.set_is_standby(false);
-  record_.clear_is_cached();
+  const bool is_whole = is_complete_copy() && !is_from_loser;
+  is_whole ? adopt_cutover(Epoch(record_.completed_epoch())) : set_history({});
   record_.clear_copy_progress();
-  record_.clear_is_unused_copy();
+  return is_whole;
 }
 
 void Replica::finish_rebuild() {
   adopt_cutover(Epoch(record_.completed_epoch()));
   record_.clear_is_stale();
-  record_.clear_is_partial();
   record_.clear_copy_progress();
-}
-
-void Replica::keep_unused_copy() {
-  BULKHEAD_CHECK(record_.is_candidate() && record_.is_unused_copy(), "pair {:016x}", id_);
-  record_.set_is_candidate(false);
-  record_.set_is_standby(false);
-  role_ = derive_role();
 }
 
 // An operator has declared that this replica's data is the volume's.
 void Replica::promote_kept_copy(const pb::VolumeConfig& config) {
   set_history(PairHistory::create_promoted(config.history_id(), node_id_, stored_.last_sequence));
   record_.clear_copy_progress();
-  record_.clear_is_unused_copy();
   record_.clear_is_stale();
   record_.clear_is_suspect();
   record_.clear_is_unverified();
@@ -358,6 +356,7 @@ void Replica::seal(bool is_for_peer) {
 void Replica::complete_copy(NodeId source_id, const pb::FinishCopy& finish) {
   BULKHEAD_CHECK(is_copy_target() && finish.config().epoch() == get_epoch(), "pair {:016x}", id_);
   record_.set_completed_epoch(get_epoch());
+  set_state(is_member() ? ReplicaState::kRebuiltMember : ReplicaState::kCompleteCandidate);
   record_.set_source_node_id(source_id);
   *record_.mutable_pending_cutover() = finish.cutover();
   record_.set_writer_number(finish.writer_number());

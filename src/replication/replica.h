@@ -8,6 +8,7 @@
 #include "common/callback_scope.h"
 #include "protocol/node_state.pb.h"
 #include "replication/disposal.h"
+#include "replication/replica_state.h"
 #include "replication/trust.h"
 #include "replication/watermarks.h"
 #include "replication/write_limit.h"
@@ -17,8 +18,7 @@
 
 namespace bulkhead {
 
-// kCandidate -> kPrimary <-> kMirror -> kFormerMember -> kCandidate. Only a promotion leads from a
-// former member straight back to a usable member.
+// Follows from the ReplicaState and the config.
 enum class ReplicaRole { kPrimary, kMirror, kCandidate, kFormerMember };
 // kUnpaired -> kSyncing -> kPaired, and from each back to kUnpaired. Only a member leaves the
 // first.
@@ -102,10 +102,16 @@ class Replica {
   [[nodiscard]] std::uint64_t get_durable_version() const { return durable_version_; }
   // Whether the controller has sent a config since the replica was created or loaded.
   [[nodiscard]] bool has_controller_config() const { return has_controller_config_; }
-  [[nodiscard]] ReplicaRole get_role() const { return role_; }
-  [[nodiscard]] bool is_primary() const { return role_ == ReplicaRole::kPrimary; }
-  [[nodiscard]] bool is_member() const { return is_primary() || role_ == ReplicaRole::kMirror; }
-  [[nodiscard]] bool is_former_member() const { return role_ == ReplicaRole::kFormerMember; }
+  [[nodiscard]] ReplicaState get_state() const { return state_; }
+  [[nodiscard]] ReplicaRole get_role() const;
+  [[nodiscard]] bool is_primary() const {
+    return is_member() && get_config().primary().node_id() == node_id_;
+  }
+  [[nodiscard]] bool is_member() const { return is_member_state(state_); }
+  [[nodiscard]] bool is_candidate() const { return is_candidate_state(state_); }
+  [[nodiscard]] bool is_former_member() const { return !is_member() && !is_candidate(); }
+  [[nodiscard]] bool is_partial() const { return is_partial_state(state_); }
+  [[nodiscard]] bool is_unused_copy() const { return is_unused_state(state_); }
   // A retained image is a former member too.
   [[nodiscard]] bool is_image() const { return record_.is_retained_image(); }
   [[nodiscard]] bool is_sealed() const { return record_.sealed_epoch() == get_epoch(); }
@@ -155,32 +161,30 @@ class Replica {
   // Copies.
   // Whether it is a candidate, or a stale member on which its peer has begun a copy.
   [[nodiscard]] bool is_copy_target() const {
-    return role_ == ReplicaRole::kCandidate ||
-           (is_member() && record_.is_partial() && record_.has_copy_progress());
+    return is_candidate() || state_ == ReplicaState::kRebuildTarget || is_complete_copy();
   }
+  [[nodiscard]] bool is_complete_copy() const {
+    return state_ == ReplicaState::kCompleteCandidate || state_ == ReplicaState::kRebuiltMember;
+  }
+  [[nodiscard]] bool is_incomplete_copy() const { return is_copy_target() && !is_complete_copy(); }
   [[nodiscard]] bool is_incomplete_candidate() const {
-    return record_.is_candidate() && record_.completed_epoch() == 0;
+    return is_candidate() && !is_complete_copy();
   }
   // Such a candidate is never evicted.
   [[nodiscard]] bool is_needed_candidate() const {
-    return role_ == ReplicaRole::kCandidate &&
-           (record_.is_unused_copy() || holds_image_snapshots());
+    return is_candidate() && (is_unused_copy() || holds_image_snapshots());
   }
+  [[nodiscard]] bool is_standby() const { return state_ == ReplicaState::kStandby; }
   [[nodiscard]] bool is_reserved_standby() const {
-    return record_.is_standby() &&
-           get_config().placement_rules().standby() == pb::PlacementRules::RESERVED;
+    return is_standby() && get_config().placement_rules().standby() == pb::PlacementRules::RESERVED;
   }
-  [[nodiscard]] bool is_evictable_standby() const {
-    return record_.is_standby() && !is_reserved_standby();
-  }
-  [[nodiscard]] bool is_cached() const {
-    return role_ == ReplicaRole::kCandidate && record_.is_cached();
-  }
+  [[nodiscard]] bool is_evictable_standby() const { return is_standby() && !is_reserved_standby(); }
+  [[nodiscard]] bool is_cached() const { return state_ == ReplicaState::kCachedCopy; }
   // A copy does not change snapshots, so they stay with the replica. Until that is a member, they
   // belong to its images, and are kept until both members hold them.
   [[nodiscard]] bool holds_image_snapshots() const {
-    return are_snapshots_unreleased_ && (is_copy_target() || record_.is_partial()) &&
-           !is_cached() && !record_.is_standby();
+    return are_snapshots_unreleased_ && (is_copy_target() || is_partial()) && !is_cached() &&
+           !is_standby();
   }
   [[nodiscard]] Watermarks get_watermarks() const {
     return Watermarks(record_.copy_progress().watermarks());
@@ -312,13 +316,15 @@ class Replica {
     bool has_reconnected = false;
   };
 
-  [[nodiscard]] ReplicaRole derive_role() const;
+  void check_transition(ReplicaState state) const;
+  // Call once the rest of the record fits `state`.
+  void set_state(ReplicaState state);
   void set_history(const PairHistory& history);
   void adopt_config(const pb::VolumeConfig& config);
   void adopt_cutover(Epoch sealed_epoch);
-  void promote_candidate(const pb::VolumeConfig& config);
+  // Returns whether its data is whole.
+  bool promote_candidate(const pb::VolumeConfig& config);
   void finish_rebuild();
-  void keep_unused_copy();
   void promote_kept_copy(const pb::VolumeConfig& config);
   // Records that the replica has every acknowledged write. Returns whether the record has changed.
   bool verify();
@@ -338,7 +344,7 @@ class Replica {
   std::uint64_t instance_;
   pb::ReplicaRecord record_;
   const StoredReplica& stored_;
-  ReplicaRole role_;
+  ReplicaState state_;
   // Of the last config that is known to be on disk.
   Epoch durable_epoch_;
   std::uint64_t durable_version_ = 0;
@@ -377,9 +383,6 @@ class Replica {
   std::vector<WriteObserver*> write_observers_;
   CallbackScope scope_;
 };
-
-// Whether `config` is no tombstone and has the node as its primary or mirror.
-bool names_member(const pb::VolumeConfig& config, NodeId node_id);
 
 // The last epoch in which the replica knows that it was a member with every write. Its config may
 // be a later one.

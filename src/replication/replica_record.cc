@@ -6,6 +6,7 @@
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
 #include "replication/disposal.h"
+#include "replication/replica_state.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -46,8 +47,7 @@ pb::ReplicaRecord make_partial_record(const pb::ReplicaRecord& record) {
   *partial.mutable_config() = record.config();
   *partial.mutable_history() = record.history();
   partial.set_cutover_epoch(record.cutover_epoch());
-  partial.set_is_stale(true);
-  partial.set_is_partial(true);
+  encode_state(ReplicaState::kPartialFormerMember, partial);
   return partial;
 }
 

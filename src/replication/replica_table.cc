@@ -388,7 +388,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   // A cutover that an unused copy has not heard of may have been its own. It was then a member, and
   // may hold blocks that the source has lost, so it must be released like any former member.
   if (const Replica* held = find_replica(id);
-      held != nullptr && held->get_record().is_unused_copy() &&
+      held != nullptr && held->is_unused_copy() &&
       PairHistory(begin.history()).get_cutover_epoch() > held->get_record().cutover_epoch()) {
     evict_candidate(id);
   }
@@ -407,7 +407,7 @@ Result<Replica*> ReplicaTable::prepare_candidate(NodeId source_id, const pb::Beg
   }
   pb::ReplicaRecord record;
   *record.mutable_config() = config;
-  record.set_is_candidate(true);
+  encode_state(ReplicaState::kCandidate, record);
   BULKHEAD_RETURN_IF_ERROR(space_.allocate_candidate(record, begin));
   if (replica == nullptr) {
     replica = &index_replica(record);
@@ -428,9 +428,8 @@ Status ReplicaTable::resume_candidate(Replica& replica, const pb::BeginCopy& beg
   }
   pb::ReplicaRecord& record = replica.record_;
   *record.mutable_copy_progress() = *std::move(progress);
-  record.set_is_standby(begin.is_standby());
-  record.clear_is_cached();
-  record.clear_is_unused_copy();
+  const ReplicaState state = begin.is_standby() ? ReplicaState::kStandby : ReplicaState::kCandidate;
+  replica.set_state(replica.is_member() ? ReplicaState::kRebuildTarget : state);
   // These have voided the watermarks.
   record.clear_is_suspect();
   record.clear_is_unverified();
@@ -461,16 +460,14 @@ void ReplicaTable::complete_candidate(Replica& replica, NodeId source_id,
 }
 
 void ReplicaTable::record_omitted_trims(Replica& replica, Sequence last_trim) {
-  BULKHEAD_CHECK(replica.is_copy_target() && replica.get_record().completed_epoch() == 0,
-                 "pair {:016x}", replica.get_id());
+  BULKHEAD_CHECK(replica.is_incomplete_copy(), "pair {:016x}", replica.get_id());
   pb::CopyProgress& progress = *replica.record_.mutable_copy_progress();
   if (last_trim > progress.oldest_listable_sequence())
     progress.set_oldest_listable_sequence(last_trim);
 }
 
 void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
-  BULKHEAD_CHECK(replica.is_copy_target() && replica.get_record().completed_epoch() == 0,
-                 "pair {:016x}", replica.get_id());
+  BULKHEAD_CHECK(replica.is_incomplete_copy(), "pair {:016x}", replica.get_id());
   Watermarks watermarks = replica.get_watermarks();
   watermarks.raise(span);
   *replica.record_.mutable_copy_progress()->mutable_watermarks() = watermarks.encode();
@@ -491,8 +488,7 @@ void ReplicaTable::cache_candidate(PairId id) {
   if (replica == nullptr || !replica->is_incomplete_candidate()) return;
   if (replica->is_needed_candidate() || replica->get_watermarks().get_highest() == 0)
     return evict_candidate(id);
-  replica->record_.set_is_cached(true);
-  replica->record_.set_is_standby(false);
+  replica->set_state(ReplicaState::kCachedCopy);
   save_record(*replica);
 }
 
@@ -502,8 +498,8 @@ void ReplicaTable::evict_candidate(PairId id) {
       try_delete_replica(*replica, Cause::kEviction)) {
     return;
   }
-  if (!replica->get_record().is_unused_copy()) return;
-  replica->keep_unused_copy();
+  if (!replica->is_unused_copy()) return;
+  replica->set_state(ReplicaState::kUnusedCopy);
   save_record(*replica);
 }
 
@@ -558,7 +554,7 @@ bool ReplicaTable::try_delete_replica(Replica& replica, const DisposalFacts& fac
     erase_replica(id);
     cause == Cause::kTombstone ? store_.purge_replica(id) : store_.delete_replica(id);
   } else {
-    convert_to_candidate(replica, std::move(progress), /*is_cached=*/true);
+    convert_to_candidate(replica, std::move(progress), ReplicaState::kCachedCopy);
   }
   notify_change(id);
   space_.schedule_allocations();
@@ -575,14 +571,14 @@ void ReplicaTable::erase_replica(PairId id) {
 }
 
 void ReplicaTable::convert_to_candidate(const Replica& replica, pb::CopyProgress progress,
-                                        bool is_cached) {
+                                        ReplicaState state) {
+  replica.check_transition(state);
   const PairId id = replica.get_id();
   pb::ReplicaRecord record;
   *record.mutable_config() = replica.get_config();
   *record.mutable_history() = replica.get_history().get_list();
   record.set_cutover_epoch(replica.get_record().cutover_epoch());
-  record.set_is_candidate(true);
-  record.set_is_cached(is_cached);
+  encode_state(state, record);
   *record.mutable_copy_progress() = std::move(progress);
   erase_replica(id);
   save_record(index_replica(record));

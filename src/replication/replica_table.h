@@ -140,7 +140,7 @@ class ReplicaTable {
   Result<Replica*> prepare_stale_member(NodeId source_id, const pb::BeginCopy& begin);
   void clear_stale_member(Replica& replica);
   void erase_replica(PairId id);
-  void convert_to_candidate(const Replica& replica, pb::CopyProgress progress, bool is_cached);
+  void convert_to_candidate(const Replica& replica, pb::CopyProgress progress, ReplicaState state);
   Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
   void clear_sequence(PairId id);
   [[nodiscard]] bool is_named_by(const pb::VolumeConfig& config) const;

@@ -145,8 +145,7 @@ Status ReplicaTable::create_stored_replica(pb::ReplicaRecord& record) {
     }
     spdlog::warn("volume {}: this node cannot clone cut {:016x}, so its replica starts as stale",
                  format_volume_id(id), config.origin().cut_id());
-    record.set_is_stale(true);
-    record.set_is_partial(true);
+    encode_state(ReplicaState::kPartialMember, record);
   }
   return store_.create_replica(id, config.size_bytes(), encode_record(record, config.size_bytes()));
 }

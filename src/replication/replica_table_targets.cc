@@ -51,7 +51,7 @@ Status ReplicaTable::prepare_former_member(Replica& replica, NodeId source_id,
   pb::CopyProgress progress;
   if (*reason < Disposal::kKeepLaterWrites) progress = derive_former_progress(replica);
   if (is_bug_injected("copy_without_image")) {
-    convert_to_candidate(replica, std::move(progress), /*is_cached=*/false);
+    convert_to_candidate(replica, std::move(progress), ReplicaState::kCandidate);
     return {};
   }
   // Without a watermark, the copy replaces every chunk.
@@ -61,7 +61,7 @@ Status ReplicaTable::prepare_former_member(Replica& replica, NodeId source_id,
     facts.is_short_of_space = !space_.is_awaiting_space();
     return try_delete_replica(replica, facts) ? Status() : image.status();
   }
-  convert_to_candidate(replica, std::move(progress), /*is_cached=*/false);
+  convert_to_candidate(replica, std::move(progress), ReplicaState::kCandidate);
   images_.set_continued(**image, true);
   return {};
 }
@@ -79,8 +79,7 @@ Result<Replica*> ReplicaTable::prepare_stale_member(NodeId source_id, const pb::
   Replica* replica = find_replica(id);
   if (!begin.has_remirror() || replica == nullptr || !replica->has_peer(source_id) ||
       replica->get_epoch() != begin.config().epoch() || replica->is_intact() ||
-      !replica->is_checked() || replica->is_sealed() ||
-      replica->get_record().completed_epoch() != 0) {
+      !replica->is_checked() || replica->is_sealed() || replica->is_complete_copy()) {
     return make_error(StatusCode::kFailedPrecondition, "this node is a member of volume {}",
                       format_volume_id(id));
   }
@@ -111,9 +110,8 @@ void ReplicaTable::clear_stale_member(Replica& replica) {
   BULKHEAD_CHECK(replica.is_member() && !replica.is_intact(), "pair {:016x}", replica.get_id());
   pb::ReplicaRecord record;
   *record.mutable_config() = replica.get_config();
-  record.set_is_stale(true);
-  record.set_is_partial(true);
   replica.record_ = std::move(record);
+  replica.set_state(ReplicaState::kPartialMember);
   replica.has_paired_ = replica.has_every_write_ = replica.has_last_paired_as_primary_ = false;
   replica.is_witness_waived_ = false;
   save_record(replica);
@@ -124,7 +122,7 @@ void ReplicaTable::discard_kept_copy(Replica& replica) {
   const std::string volume_id = format_volume_id(replica.get_id());
   if (try_delete_replica(replica, Cause::kOperatorDiscard))
     return spdlog::warn("volume {}: an operator has discarded a kept copy", volume_id);
-  if (replica.is_member() && !replica.is_intact() && !replica.get_record().is_partial()) {
+  if (replica.is_member() && !replica.is_intact() && !replica.is_partial()) {
     spdlog::warn("volume {}: an operator has discarded this stale replica", volume_id);
     clear_stale_member(replica);
   }

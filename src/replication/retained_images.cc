@@ -61,7 +61,7 @@ Result<Replica*> RetainedImages::retain_replica(const Replica& replica,
   const PairId id = replica.get_id();
   // A crash has kept the image, and undone the start of the copy.
   for (Replica* image : list_images(id)) {
-    if (!replica.get_record().is_partial() && !image->get_record().is_partial() &&
+    if (!replica.is_partial() && !image->is_partial() &&
         get_age_key(*image) == get_age_key(replica)) {
       return image;
     }
@@ -85,8 +85,7 @@ Status RetainedImages::retain_block(const Replica& target, std::uint64_t offset)
   // An operator selects an image by its sequence number, which a partial one otherwise lacks.
   Sequence number;
   for (Replica* image : list_images(id)) {
-    if (image->get_record().is_partial())
-      number = std::max(number, image->get_stored().last_sequence + 1);
+    if (image->is_partial()) number = std::max(number, image->get_stored().last_sequence + 1);
     if (!image->contains({offset, kBlockSize}) ||
         store_.find_block_row(image->get_store_id(), offset) != store_.find_block_row(id, offset)) {
       continue;

@@ -92,7 +92,7 @@ void TrustTracker::weigh_evidence(Replica& replica, const TrustEvidence& evidenc
 
 void TrustTracker::record_missing_write(Replica& replica, Sequence sequence) {
   // An incomplete copy has no sequence number.
-  if (replica.is_copy_target() && replica.get_record().completed_epoch() == 0) return;
+  if (replica.is_incomplete_copy()) return;
   if (sequence <= replica.get_record().required_sequence()) return;
   spdlog::error(
       "volume {}: write {} was acknowledged, but this replica ends at write {}; it is suspect",

@@ -22,7 +22,7 @@ pb::KeptCopy::Reason convert_to_reason(Disposal disposal) {
 
 pb::KeptCopy::Reason derive_reason(const Replica& replica) {
   if (replica.is_member()) return pb::KeptCopy::UNTRUSTED_MEMBER;
-  if (replica.get_record().is_partial() && !replica.is_image()) return pb::KeptCopy::SNAPSHOTS_ONLY;
+  if (replica.is_partial() && !replica.is_image()) return pb::KeptCopy::SNAPSHOTS_ONLY;
   return convert_to_reason(replica.decide_release());
 }
 
