@@ -47,6 +47,11 @@ refusal that describes its replica. The node reaches its own image through a lin
 These last rules need two stored flags. `has_replaced_blocks` marks an image that holds a block which nothing identifies, so that any bad block keeps it. `is_continued` says that one source's release
 suffices when space is short. No existing field distinguishes either case after a restart.
 
+## One state for a replica
+
+Five stored flags and a role said what a replica is. They are now only the stored form of `ReplicaState`, which has 13 values and a table of transitions. Listing them showed a
+state that nobody had named: an unused copy that an old disk brings back as a member. Integrity stays a separate enum, because any member can have any value of it.
+
 ## What it costs
 
 | Target of last resort | Free space needed in 0.4.0 | Now |
@@ -55,6 +60,8 @@ suffices when space is short. No existing field distinguishes either case after 
 | Former member; the source lacks blocks | None | The whole delta and 1 MiB |
 | Later writes, another history, or a stale member that must be kept | The volume's size and its stored bytes | Its stored bytes and 1 MiB |
 | Standby before a marker without a checksum | Twice its size and its stored bytes | Its size, later changes and 1 MiB |
+
+The source code became only 70 lines shorter, and not the 300 that were estimated: the import of 0.4.0's data and the store's part add about 200.
 
 The first two rows are worse. They apply only while the source's peer is silent and no other server has room.
 

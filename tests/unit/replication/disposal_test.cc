@@ -85,6 +85,41 @@ TEST(DisposalTest, IsNotOverwrittenWhileTheSourcesPeerLacksBlocks) {
   EXPECT_EQ(decide_disposal(facts), Disposal::kDelete);
 }
 
+TEST(DisposalTest, UncommittedWritesOfTheSourceNeedAnImageUnlessSpaceIsShortAndThePeerIsLost) {
+  DisposalFacts facts = make_facts(add_cutover({}, 2, 12, true));
+  facts.cause = Cause::kCopyFromPrimary;
+  facts.can_supply_blocks = facts.source.has_uncommitted_writes = true;
+  facts.mirror.reset();
+  for (const bool is_short_of_space : {false, true}) {
+    for (const bool is_peer_lost : {false, true}) {
+      facts.is_short_of_space = is_short_of_space;
+      facts.source.is_peer_lost = is_peer_lost;
+      EXPECT_EQ(decide_disposal(facts) == Disposal::kDelete, is_short_of_space && is_peer_lost);
+    }
+  }
+  EXPECT_TRUE(decide_retention(facts, /*is_remirror=*/true));
+  facts.primary.reset();
+  EXPECT_FALSE(decide_retention(facts, /*is_remirror=*/true));
+}
+
+TEST(DisposalTest, ImageBesideAMemberWaitsForMarksButNotForAnAudit) {
+  DisposalFacts facts = make_facts(add_cutover({}, 2, 12, true));
+  facts.mirror->has_missing_blocks = facts.mirror->is_only_auditing = true;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepMissingBlocks);
+  facts.is_beside_member = true;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kDelete);
+  facts.mirror->is_only_auditing = false;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepMissingBlocks);
+}
+
+TEST(DisposalTest, ImageWithReplacedBlocksWaitsUntilNeitherMemberHasAMark) {
+  DisposalFacts facts = make_facts(PairHistory());
+  facts.is_partial = facts.has_replaced_blocks = facts.primary->is_whole = true;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kKeepMissingBlocks);
+  facts.mirror->is_whole = true;
+  EXPECT_EQ(decide_disposal(facts), Disposal::kDelete);
+}
+
 TEST(DisposalTest, KeepsACopyThatTheMembersDoNotDescendFrom) {
   DisposalFacts facts = make_facts(add_cutover({}, 5000, 100, true));
   facts.position.history = add_cutover({}, 2, 5, true);
