@@ -158,8 +158,9 @@ void DiskDamager::damage_share(ServerHost& server, double block_probability) {
   }
 }
 
-bool DiskDamager::damage_block_with_third_copy(DurabilityChecker& durability) {
-  std::vector<std::pair<NodeId, const pb::VolumeRecord*>> copies;
+std::optional<DiskDamager::ThirdCopy> DiskDamager::damage_block_with_third_copy(
+    DurabilityChecker& durability) {
+  std::vector<std::pair<ThirdCopy, const pb::VolumeRecord*>> copies;
   for (const Shard* shard : zone_.list_shards()) {
     const NodeId node_id = shard->get_store()->get_node_id();
     for (const auto& [id, replica] : shard->get_node()->get_replicas().get_replicas()) {
@@ -168,29 +169,28 @@ bool DiskDamager::damage_block_with_third_copy(DurabilityChecker& durability) {
       const pb::VolumeRecord& pair = history->second.back();
       if (!pair.is_deleted() && durability.has_model(get_owner_id(pair)) &&
           std::ranges::count(zone_.get_members(pair), &zone_.get_server(node_id)) == 0) {
-        copies.emplace_back(node_id, &pair);
+        copies.emplace_back(ThirdCopy{node_id, id, replica.get_instance()}, &pair);
       }
     }
   }
-  if (copies.empty()) return false;
-  const auto [node_id, pair] = random_.draw_element(copies);
+  if (copies.empty()) return std::nullopt;
+  const auto [copy, pair] = random_.draw_element(copies);
   const VolumeModel& model = durability.get_model(get_owner_id(*pair));
   const std::uint64_t start = get_segment_offset(*pair);
-  RecoveredDisk disk(world_, zone_.get_server(node_id), zone_.get_shard_index(node_id));
+  RecoveredDisk disk(world_, zone_.get_server(copy.node_id), zone_.get_shard_index(copy.node_id));
   for (const ByteRange range : model.list_checked_ranges({start, pair->size_bytes()})) {
-    const ReadResult content =
-        disk.read(PairId(pair->volume_id()), {range.offset - start, range.length});
+    const ReadResult content = disk.read(copy.pair_id, {range.offset - start, range.length});
     for (std::uint64_t position = 0; position < range.length; position += kBlockSize) {
       const auto block = content.data.as_span().subspan(position, kBlockSize);
       if (content.bad_blocks.empty() && VolumeModel::hash_block_address(block) &&
           !model.check_content({range.offset + position, kBlockSize}, block)) {
         durability.expect_bad_blocks();
         for (ServerHost* member : zone_.get_members(*pair)) damage_content(*member, block);
-        return true;
+        return copy;
       }
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 void DiskDamager::damage_content(ServerHost& server, std::span<const std::uint8_t> content) {

@@ -34,8 +34,13 @@ class DiskDamager {
   // Of any server, and only in the blocks of volumes that no other server's share includes.
   void damage_share(ServerHost& server, double block_probability);
   [[nodiscard]] bool has_damaged_share() const { return has_damaged_share_; }
-  // On both members of a volume, if a third running server has the block. Returns whether one does.
-  bool damage_block_with_third_copy(DurabilityChecker& durability);
+  struct ThirdCopy {
+    NodeId node_id;
+    PairId pair_id;
+    std::uint64_t instance = 0;  // Of its replica.
+  };
+  // On both members of a volume, if a third running server has the block.
+  std::optional<ThirdCopy> damage_block_with_third_copy(DurabilityChecker& durability);
   void set_misdirecting(bool is_misdirecting);
 
  private:

@@ -166,7 +166,9 @@ class Simulation {
     start();
     run_faults();
     check_recovery();
-    return {check_lost_blocks(), world_.get_digest(), collect_statistics()};
+    std::optional<Violation> violation = check_lost_blocks();
+    if (!violation) violation = check_third_copy();
+    return {std::move(violation), world_.get_digest(), collect_statistics()};
   }
 
  private:
@@ -243,7 +245,6 @@ class Simulation {
     read_all_volumes();
     wait_until_clear([this] { return find_health_mismatch(); });
     check_discards();
-    check_third_copy();
     wait_until_clear([this] { return find_marked_block(zone_); });
     for (const auto& server : zone_.get_servers()) {
       if (!server->is_damaged()) durability_.audit_server(*server);
@@ -333,12 +334,22 @@ class Simulation {
 
   // Both members lose a block that a standby or a cached copy has. Nothing guarantees such a copy
   // while faults go on, nor to the clones that share the block.
-  void check_third_copy() {
-    if (is_over() || workload_.counters.clone_count > 0 || zone_.get_options().is_nearly_full ||
-        scale_.is_prefilled || !faults_.get_damager().damage_block_with_third_copy(durability_)) {
-      return;
+  std::optional<Violation> check_third_copy() {
+    if (!verdict_.is_checked("lost_block") || workload_.counters.clone_count > 0 ||
+        zone_.get_options().is_nearly_full || scale_.is_prefilled) {
+      return std::nullopt;
     }
+    const auto copy = faults_.get_damager().damage_block_with_third_copy(durability_);
+    if (!copy) return std::nullopt;
     read_all_volumes();
+    wait_until_clear([this] { return find_marked_block(zone_); });
+    std::optional<Violation> violation = check_lost_blocks();
+    // Placement may evict such a copy at any time, also before the repair.
+    const Shard* shard = zone_.get_server(copy->node_id).find_shard(copy->node_id);
+    const Replica* replica =
+        shard != nullptr ? shard->get_node()->get_replicas().find_replica(copy->pair_id) : nullptr;
+    const bool is_evicted = replica == nullptr || replica->get_instance() != copy->instance;
+    return violation && violation->check == "lost_block" && is_evicted ? std::nullopt : violation;
   }
 
   void read_all_volumes() {
