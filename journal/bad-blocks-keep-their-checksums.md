@@ -45,6 +45,19 @@ A read of a block that is really lost now fails about a second later, and waits 
 Each page had two slots and used one. It is now copied to the other slot after the checkpoint, as table pages are. That broke four server tests, for a reason outside the store:
 their helper hung a disk and killed the server, and the simulated disk kept the write in flight or not by a random draw, which the extra write had shifted.
 
+`storage-bench` with one volume of 512 MiB, in three alternating runs on a loaded machine, wrote 3.55 to 3.58 blocks for each random 4 KiB write with one copy, and 3.54 to 3.56 with two.
+The overlay merges many blocks for each page. A lightly loaded store with scattered writes pays up to one more request for each, off the write's path; that was not measured.
+
+## What the simulator found afterwards
+
+Each run now ends by damaging, on both members, a block that a third copy has.
+
+- A read failed with a list of holders that was up to 5 s old, from just before the holder's restart. Only a complete survey that began after the repair now proves a loss, and a listed
+  holder is awaited even while its link is failing. This was 2 of 2,000 seeds.
+- Two seeds ended 6 ms after the primary's repair, and the check took the mirror's mark for a loss. It now waits until no mark is left, which is stricter.
+- In one, placement evicted the standby 100 ms after the damage. That is allowed, so the check exempts a copy that has gone.
+- One was not about bad blocks: the create of a clone waited for ever for the origin of a member that had been rebuilt in place.
+
 ## Results
 
 The same 4,000 seeds had no lost block after the changes to markers and to the search. Two still failed, with a volume that stayed unpaired. Without the search for holders, the 16th seed of `--faults drain --in-order` loses a block.
