@@ -60,4 +60,10 @@ Each run now ends by damaging, on both members, a block that a third copy has.
 
 ## Results
 
-The same 4,000 seeds had no lost block after the changes to markers and to the search. Two still failed, with a volume that stayed unpaired. Without the search for holders, the 16th seed of `--faults drain --in-order` loses a block.
+| Sweep | Before retained images | With them |
+|---|---|---|
+| The 4,000 seeds above | No lost block; 2 volumes stayed unpaired | Stopped after about 2,500 seeds: no lost block, and 1 stuck tenant |
+| `many_bad_blocks,unacknowledged_rot,promotion,drain,old_disk,kill` | 5 of 2,000 failed, as listed above | 0 of 4,000 |
+
+The two waits that were traced are the known one for a target that keeps a copy and lacks the space for another, on servers that repeated promotions had filled.
+Without the search for holders, a block is lost within the first 20 seeds of `--faults drain --in-order`.
