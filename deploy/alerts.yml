@@ -182,6 +182,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Zone {{ $labels.zone }} has {{ $labels.condition }} servers.
+      - alert: BulkheadOvercommittedDiskFilling
+        expr: >-
+          clamp_min(0.96 * bulkhead_server_capacity_bytes - bulkhead_server_committed_bytes, 0)
+          / clamp_min(deriv(bulkhead_server_committed_bytes[10m]), 1) < 6 * 3600
+          and bulkhead_server_provisioned_bytes > bulkhead_server_capacity_bytes
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is overcommitted, and will be full in {{ $value | humanizeDuration }}."
+      - alert: BulkheadWritesWaitForSpace
+        expr: bulkhead_server_pairs_waiting_for_space > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Writes of {{ $value }} volumes on {{ $labels.instance }} wait for space on a member's disk.
       - alert: BulkheadDiskHung
         expr: bulkhead_server_longest_disk_wait_seconds > 10
         labels: {severity: ticket}

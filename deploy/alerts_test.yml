@@ -66,6 +66,26 @@ tests:
           - {labels: '{alertname="BulkheadAgentDown",instance="hung"}', value: 1}
           - {labels: '{alertname="BulkheadApiDown"}', value: 1}
 
+  - name: overcommitted disks
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_server_capacity_bytes{instance="filling"}', values: 1e12x20}
+      - {series: 'bulkhead_server_provisioned_bytes{instance="filling"}', values: 1.3e12x20}
+      - {series: 'bulkhead_server_committed_bytes{instance="filling"}', values: 7e11+1e9x20}
+      - {series: 'bulkhead_server_capacity_bytes{instance="idle"}', values: 1e12x20}
+      - {series: 'bulkhead_server_provisioned_bytes{instance="idle"}', values: 1.3e12x20}
+      - {series: 'bulkhead_server_committed_bytes{instance="idle"}', values: 7e11x20}
+      - {series: 'bulkhead_server_capacity_bytes{instance="provisioned"}', values: 1e12x20}
+      - {series: 'bulkhead_server_provisioned_bytes{instance="provisioned"}', values: 9e11x20}
+      - {series: 'bulkhead_server_committed_bytes{instance="provisioned"}', values: 7e11+1e9x20}
+      - {series: 'bulkhead_server_pairs_waiting_for_space{instance="waiting"}', values: 0x10 2x10}
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="BulkheadOvercommittedDiskFilling",instance="filling"}', value: 1}
+          - {labels: '{alertname="BulkheadWritesWaitForSpace",instance="waiting"}', value: 1}
+
   - name: an agent that stays down
     interval: 1m
     input_series:

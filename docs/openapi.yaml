@@ -1131,6 +1131,9 @@ components:
         size_bytes: *count
         used_bytes: {type: [integer, "null"], description: "Written and not trimmed, in units of 256 KiB. Null until the primary has reported"}
         snapshot_bytes: {type: integer, description: "What its snapshots hold, and add to the tenant's charge"}
+        is_waiting_for_disk_space:
+          type: boolean
+          description: A write waits, because a member's disk has no room for a new chunk
         is_waiting_for_snapshot_space:
           type: boolean
           description: A write waits, because a member lacks the space to keep the data that a snapshot shares
@@ -1234,7 +1237,7 @@ components:
               time: {type: string, format: date-time}
               zone: {type: string}
               kind: {type: string, examples: [failover, copy, stall, wait, server_down, server_up, copy_purged]}
-              cause: {type: [string, "null"], examples: [member_down, out_of_sync, planned, slow_member, snapshot_space]}
+              cause: {type: [string, "null"], examples: [member_down, out_of_sync, planned, slow_member, snapshot_space, disk_space]}
               volume_id: *optional_text
               volume_name: *optional_text
               tenant: *optional_text

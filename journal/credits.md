@@ -28,3 +28,32 @@ What writing and checking the models changed in the design:
 
 A write also proves its chunk's row for the rest of the pairing, so a steady workload of overwrites is not debited at all. That
 needs a payload of zeros to create its row, as the store does today, so the plan to create none was dropped.
+
+## In the servers
+
+**The store keeps both accounts, and validates records only against the physical one.** A thin replica logs `head_limit`, its rows plus its credit, so a write
+logs nothing new: it only brings the rows closer to the limit. The limit shares the manifest's word for the size, because a replica's entry has no spare bytes.
+`is_reserved` was to disappear, but stays: a standby and a thin member both exceed 1 MiB, and only one of them may be evicted.
+
+Moving the provisioned account out of the servers altogether was the plan. It stayed as a sum for each disk, because the promise that a disk whose sizes fit grants every
+credit needs someone to refuse the write that would pin too much, and placement is not on that path.
+
+**A member that is admitted beyond the capacity counts 1 MiB in that sum,** as it did as a standby. With its whole size counted, the first promotions would take the last
+unreserved bytes, and every volume with a snapshot on a surviving disk would stall beside half a disk of free rows. For the same reason a promotion is provisioned only if it leaves 5%.
+This is a stored flag. No existing rule covers it, because a disk at 100% looks the same whether creates or promotions have filled it.
+
+**Pinned rows still use the in-memory grants,** which a zone at level 3 needs anyway. A logged credit for them also needs the fetch of a snapshot to wait for the primary. Until then credits on an overcommitted disk leave 2%, as
+pinning writes do, so a rejoin finds the room that it found before.
+
+**New members start thin.** They first reserved their size and shrank after a second. In a pool that made each create wait for the other shards, and one simulated create in
+250 runs lost etcd and power before either member had its replica.
+
+**A repair raises the credit before it takes a row** of a clone. It is no write, so nobody has debited it.
+
+### What failed
+
+- The first simulator scale with standbys overcommitted a disk in 1 of 250 runs. Placement gave no standby to a volume without room for its size, in two places. With both lifted, and with
+  thin targets for waiting writers, 139 of 250 runs overcommit a disk and 11 fill one.
+- The simulator does not find a debit by the primary's rows, or a statement that refunds later writes, in a few hundred seeds: credits are mostly far larger than the writes in flight. Unit tests are their controls.
+- The tests of making room kept passing without making any, because their empty volumes now fit. They write their volumes first. That showed, in 8 of 20 runs, that a
+  target which the volume filled exactly refused it for the sake of the 2% that credits leave. A replica whose size fits is now always admitted.

@@ -103,7 +103,7 @@ void FluidZone::mark_changed_pairs(std::size_t server) {
   std::vector<PairId> ids(state.pair_ids.begin(), state.pair_ids.end());
   for (const PairId id : ids) {
     state.unwritten_bytes +=
-        placement::subtract_saturating(get_volume(id).size_bytes, get_volume(id).stored_bytes);
+        subtract_saturating(get_volume(id).size_bytes, get_volume(id).stored_bytes);
   }
   for (const auto& [id, removed_at] : state.cached_copies) ids.push_back(id);
   mark_list(state.marked_inventory_ids, std::move(ids), &ReportEncoder::mark_changed);
@@ -156,7 +156,7 @@ void FluidZone::describe_pair(std::size_t server, PairId id, ReportEncoder::Sect
       const auto missing_count =
           static_cast<std::uint64_t>(std::ceil(count_writes_after_watermark(id, candidate)));
       entry.set_watermark(
-          std::max(1UL, placement::subtract_saturating(get_sequence(id, now_), missing_count)));
+          std::max(1UL, subtract_saturating(get_sequence(id, now_), missing_count)));
     }
     entry.set_is_standby(!candidate.is_reserved);
     entry.set_is_reserved_standby(candidate.is_standby && candidate.is_reserved);

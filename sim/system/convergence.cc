@@ -148,7 +148,7 @@ std::optional<Violation> check_space(const Zone& zone, const DurabilityChecker& 
     }
     expected_bytes = *byte_count;
   }
-  const std::uint64_t reserved_bytes = node->get_replicas().get_space().compute_reserved_bytes();
+  const std::uint64_t reserved_bytes = node->get_replicas().get_space().compute_reported_bytes();
   if (reserved_bytes == expected_bytes) return std::nullopt;
   return Violation{"leaked_space", fmt::format("{} has {} reserved bytes; expected {}",
                                                server.get_name(), reserved_bytes, expected_bytes)};

@@ -10,6 +10,7 @@
 #include "sim/system/primary_checker.h"
 #include "sim/system/report_checker.h"
 #include "sim/system/restored_member.h"
+#include "sim/system/space_checker.h"
 #include "sim/system/tracer.h"
 #include "sim/system/turn_checker.h"
 #include "sim/system/zone_filler.h"
@@ -45,6 +46,7 @@ struct Scale {
   std::uint64_t segment_size = 0;
   std::size_t shard_count = 1;
   bool is_prefilled = false;
+  bool is_fully_provisioned = false;
 };
 
 constexpr std::array kScales{
@@ -61,6 +63,16 @@ constexpr std::array kScales{
     Scale{"pools", 10, 32 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 320 * kKiB, 2},
     Scale{"small_pools", 5, 2 * kMiB, 1 * kMiB, 2560 * kKiB, 0, 0, 2},
     Scale{"aged_pools", 1, 512 * kMiB, 960 * kKiB, 1280 * kKiB, 0, 512 * kKiB, 2, true},
+    // Members hold credits, which are below the size only for volumes above 2 MiB.
+    Scale{"thin", 6, 64 * kMiB, 6 * kMiB, 8 * kMiB},
+    // Standbys are promoted on disks that lack room for their size, and the guests fill those.
+    Scale{.name = "overcommitted",
+          .weight = 4,
+          .server_capacity = 14 * kMiB,
+          .max_created_size = 6 * kMiB,
+          .max_volume_size = 7 * kMiB,
+          .is_fully_provisioned = true},
+    Scale{"overcommitted_pools", 3, 14 * kMiB, 6 * kMiB, 7 * kMiB, 0, 0, 2, false, true},
 };
 
 const Scale& draw_scale(Random& random, const SimulationOptions& options) {
@@ -82,7 +94,8 @@ ZoneOptions draw_zone_options(Random& random, const Scale& scale) {
   options.is_prefilled = scale.is_prefilled;
   // So that each rack's volumes have room for their peers in the others.
   if (scale.is_prefilled) options.rack_count = options.server_count;
-  options.is_nearly_full = scale.server_capacity < scale.max_volume_size;
+  options.is_nearly_full =
+      scale.server_capacity < scale.max_volume_size || scale.is_fully_provisioned;
   options.server_bytes_per_second = draw_choice<std::uint64_t>(random, {8 * kMiB, 64 * kMiB});
   const double budget_fraction = draw_choice(random, {0.03, 0.2, 0.2});
   options.budget_bytes_per_second = static_cast<std::uint64_t>(
@@ -98,7 +111,7 @@ ZoneOptions draw_zone_options(Random& random, const Scale& scale) {
     options.policy.long_hold_down = 1s;
     options.policy.reconnect_timeout = {};
   }
-  if (random.draw_chance(0.3)) {
+  if (random.draw_chance(0.3) || scale.is_fully_provisioned) {
     options.policy.standby_minimum_bytes = kChunkSize;
     options.policy.standby_minimum_copy_time = {};
   }
@@ -113,7 +126,8 @@ IoProfile draw_io_profile(Random& random, const Scale& scale) {
   return {.queue_depth = draw_choice<std::size_t>(random, {1, 4, 16}),
           .max_think_time = draw_choice<Duration>(random, {60ms, 200ms, 200ms, 600ms}),
           .write_probability = draw_choice(random, {0.1, 0.5, 0.5, 0.9}),
-          .large_io_probability = draw_choice(random, {0.0, 0.02, 0.1}),
+          .large_io_probability =
+              scale.is_fully_provisioned ? 0.2 : draw_choice(random, {0.0, 0.02, 0.1}),
           .partial_block_probability = draw_choice(random, {0.0, 0.3}),
           .zeros_probability = draw_choice(random, {0.0, 0.05, 0.2}),
           .hot_block_count = draw_choice<std::uint64_t>(random, {1, 4, 32}),
@@ -122,23 +136,25 @@ IoProfile draw_io_profile(Random& random, const Scale& scale) {
 
 TenantProfile draw_tenant_profile(Random& random, const Scale& scale) {
   const auto draw_weight = [&] { return draw_choice<std::uint64_t>(random, {0, 0, 1, 4}); };
-  return {.max_created_size = scale.max_created_size,
-          .max_size = scale.max_volume_size,
-          .segment_size = scale.segment_size,
-          .max_action_interval = draw_choice<Duration>(random, {2s, 8s}),
-          .detach_weight = draw_weight(),
-          .force_detach_weight = draw_weight(),
-          .reopen_weight = draw_weight(),
-          .resize_weight = draw_weight(),
-          .delete_weight = draw_weight() / 2,
-          .second_attach_weight = draw_weight() / 2,
-          .late_evacuation_weight = draw_weight() / 2,
-          .client_exit_weight = draw_weight(),
-          .migration_weight = draw_weight(),
-          // On smaller servers, snapshots could rightly make a write wait for space for good.
-          .snapshot_probability =
-              scale.server_capacity >= 32 * kMiB ? draw_choice(random, {0.0, 0.5}) : 0,
-          .clone_probability = scale.server_capacity >= 8 * scale.max_volume_size ? 0.4 : 0};
+  return {
+      .min_created_size = scale.is_fully_provisioned ? scale.max_created_size * 2 / 3 : kBlockSize,
+      .max_created_size = scale.max_created_size,
+      .max_size = scale.max_volume_size,
+      .segment_size = scale.segment_size,
+      .max_action_interval = draw_choice<Duration>(random, {2s, 8s}),
+      .detach_weight = draw_weight(),
+      .force_detach_weight = draw_weight(),
+      .reopen_weight = draw_weight(),
+      .resize_weight = draw_weight(),
+      .delete_weight = draw_weight() / 2,
+      .second_attach_weight = draw_weight() / 2,
+      .late_evacuation_weight = draw_weight() / 2,
+      .client_exit_weight = draw_weight(),
+      .migration_weight = draw_weight(),
+      // On smaller servers, snapshots could rightly make a write wait for space for good.
+      .snapshot_probability =
+          scale.server_capacity >= 32 * kMiB ? draw_choice(random, {0.0, 0.5}) : 0,
+      .clone_probability = scale.server_capacity >= 8 * scale.max_volume_size ? 0.4 : 0};
 }
 
 class Simulation {
@@ -153,6 +169,7 @@ class Simulation {
         durability_(world_, verdict_, zone_),
         budget_(world_, verdict_, zone_),
         primaries_(verdict_, zone_),
+        space_(verdict_, zone_),
         workload_{world_,
                   verdict_,
                   zone_,
@@ -187,7 +204,9 @@ class Simulation {
     for (const char* name : {"agent-0", "agent-1"}) {
       workload_.agents.push_back(std::make_shared<Agent>(world_, name));
     }
-    for (std::uint64_t count = random_.draw_between(1, 4); count > 0; --count) {
+    const std::uint64_t tenant_count =
+        scale_.is_fully_provisioned ? zone_.get_options().server_count : random_.draw_between(1, 4);
+    for (std::uint64_t count = tenant_count; count > 0; --count) {
       tenants_.push_back(std::make_unique<Tenant>(workload_, fmt::format("tenant-{}", count)));
     }
   }
@@ -201,7 +220,8 @@ class Simulation {
   }
 
   void run_faults() {
-    run_for(random_.draw_duration(1s, 6s));
+    // The first standbys take two sweeps of placement.
+    run_for(random_.draw_duration(1s, scale_.is_fully_provisioned ? 14s : 6s));
     if (script_.empty()) faults_.start();
     for (const std::string& kind_name : script_) {
       faults_.inject_named_fault(kind_name);
@@ -385,7 +405,11 @@ class Simulation {
   }
 
   void run_for(Duration duration) {
-    std::ignore = world_.run_until([this] { return is_over(); }, duration);
+    const auto check_space = [this] {
+      space_.check_servers(world_.get_time());
+      return is_over();
+    };
+    std::ignore = world_.run_until(check_space, duration);
     if (is_over()) verdict_.report("livelock", "too many events");
   }
 
@@ -423,6 +447,8 @@ class Simulation {
         .write_count = workload_.counters.write_count,
         .revert_count = workload_.counters.revert_count,
         .clone_count = workload_.counters.clone_count,
+        .overcommitted_run_count = space_.has_seen_overcommitment() ? 1U : 0U,
+        .full_disk_run_count = space_.has_seen_full_disk() ? 1U : 0U,
         .audit_count = durability_.get_audit_count(),
         .restore_count = zone_.get_etcd().get_erase_count()};
     for (const auto& [id, history] : zone_.get_volumes()) {
@@ -445,6 +471,7 @@ class Simulation {
   DurabilityChecker durability_;
   BudgetChecker budget_;
   PrimaryChecker primaries_;
+  SpaceChecker space_;
   Workload workload_;
   FaultInjector faults_;
   std::vector<std::string> script_;
@@ -465,6 +492,8 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   cutover_count += other.cutover_count;
   revert_count += other.revert_count;
   clone_count += other.clone_count;
+  overcommitted_run_count += other.overcommitted_run_count;
+  full_disk_run_count += other.full_disk_run_count;
   audit_count += other.audit_count;
   restore_count += other.restore_count;
   return *this;

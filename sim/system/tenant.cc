@@ -140,6 +140,7 @@ std::string Tenant::describe_state() const {
 }
 
 void Tenant::create_volume() {
+  const std::uint64_t min_block_count = workload_.tenant_profile.min_created_size / kBlockSize;
   const std::uint64_t max_block_count = workload_.tenant_profile.max_created_size / kBlockSize;
   volume_id_ = VolumeId();
   pb::ControllerRequest request;
@@ -147,8 +148,8 @@ void Tenant::create_volume() {
   request.mutable_create_volume()->set_name(
       fmt::format("volume-{}", workload_.zone.get_etcd().get_erase_count()));
   request.mutable_create_volume()->set_segment_size_bytes(workload_.tenant_profile.segment_size);
-  request.mutable_create_volume()->set_size_bytes(random_.draw_between(1, max_block_count) *
-                                                  kBlockSize);
+  request.mutable_create_volume()->set_size_bytes(
+      random_.draw_between(min_block_count, max_block_count) * kBlockSize);
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
     if (!reply.ok()) return create_volume();
     volume_id_ = VolumeId(reply->volume().config().volume_id());

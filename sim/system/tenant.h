@@ -14,6 +14,7 @@ namespace bulkhead::sim {
 
 // The sizes of a tenant's volumes, and the relative frequencies of its actions on an attached one.
 struct TenantProfile {
+  std::uint64_t min_created_size = kBlockSize;
   std::uint64_t max_created_size = 0;
   std::uint64_t max_size = 0;
   std::uint64_t segment_size = 0;  // 0 for one pair.

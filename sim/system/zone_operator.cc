@@ -219,7 +219,7 @@ void ZoneOperator::remove_lost_victim() {
 // Only for a zone that is too small for its volumes. Enough for both replicas of each.
 void ZoneOperator::add_capacity() {
   for (int count = 0; count < 2; ++count)
-    zone_.add_server(std::max(32 * kMiB, zone_.get_options().server_capacity));
+    zone_.add_server(std::max(32 * kMiB, 3 * zone_.get_options().server_capacity));
 }
 
 }  // namespace bulkhead::sim

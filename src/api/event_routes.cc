@@ -34,6 +34,8 @@ std::string describe_cause(const pb::EventPage::Entry& entry) {
       return "a member's disk or link was slow";
     case Event::SNAPSHOT_SPACE:
       return "a member lacked the space to keep the data of a snapshot";
+    case Event::DISK_SPACE:
+      return "a member's disk had no room for new data";
     case Event::NEW_SESSION:
       return "the client had lost its connection to the primary";
     default:

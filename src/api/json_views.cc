@@ -175,6 +175,7 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
        {"used_bytes", volume.has_used_bytes() ? JsonView(volume.used_bytes()) : JsonView()},
        {"snapshot_bytes", volume.snapshot_bytes()},
        {"is_waiting_for_snapshot_space", volume.is_waiting_for_snapshot_space()},
+       {"is_waiting_for_disk_space", volume.is_waiting_for_disk_space()},
        {"activity", render_activity(volume.rates())},
        {"epoch", config.epoch()},
        {"standby", absl::AsciiStrToLower(

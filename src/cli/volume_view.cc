@@ -252,6 +252,15 @@ std::string format_explanation(const json& explanation) {
         format_limits(volume.at("limits")), 1000 * activity.value("throttled_seconds", 0.0),
         format_field(volume, "id"));
   }
+  if (volume.value("is_waiting_for_disk_space", false)) {
+    text += fmt::format(
+        "A write waits for disk space: it needs a new chunk, and {} or {} is full, because it "
+        "has\ntaken over more volumes than their sizes allow. Reads and overwrites go on.\n"
+        "Start the servers that are down, add servers, or delete volumes:\n"
+        "  bulkhead server list --zone {}\n",
+        format_field(volume, "primary"), format_field(volume, "mirror"),
+        format_field(volume, "zone"));
+  }
   if (volume.value("is_waiting_for_snapshot_space", false)) {
     text += fmt::format(
         "A write waits for snapshot space: it would replace data that a snapshot, or a clone of a\n"

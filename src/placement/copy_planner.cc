@@ -8,6 +8,7 @@
 #include "placement/rates.h"
 #include "placement/rebalancer.h"
 #include "placement/saturating.h"
+#include "protocol/credit_limits.h"
 
 namespace bulkhead::placement {
 namespace {
@@ -29,6 +30,8 @@ constexpr double kExposedShare = 0.1;
 // and of the budget, so that the first copies after a failure need not wait for a revocation.
 // Beside a background move, standbys get this part again.
 constexpr double kUnhurriedShare = 0.5;
+// A standby or a cached copy is current if it lacks at most this part of the data.
+constexpr std::uint64_t kCurrentCopyDivisor = 8;
 
 // A copy holds its rate for a few round trips without using it. Under a long backlog, copies run
 // side by side for up to a second each, which makes that loss small and delays none by much.
@@ -56,6 +59,27 @@ bool prefers_spread_to_delta(const Task& task) {
          task.move->reason != MoveReason::kReboot;
 }
 
+// A certain stall, or a long time with one copy, is worse than a disk that may fill up later.
+bool may_overcommit(const Task& task, const Node& node) {
+  if (!task.is_degraded() || !node.space.can_overcommit()) return false;
+  return task.get_writer_waiting_since() ||
+         (node.find_copy(task.pair_id) != nullptr &&
+          task.estimate_missing_bytes(node) <= task.stored_bytes / kCurrentCopyDivisor);
+}
+
+// The data and one credit.
+std::uint64_t get_thin_bytes(const Task& task) {
+  return std::min(task.size_bytes, task.stored_bytes + get_credit_floor(task.size_bytes));
+}
+
+bool has_room(const Task& task, const Node& node) {
+  // StandbyPlanner has found the room for its data.
+  if (task.is_standby() && !task.rules.has_reserved_standby() && node.space.can_overcommit())
+    return true;
+  return node.get_room_for(task.pair_id) >= task.size_bytes ||
+         (may_overcommit(task, node) && node.space.get_thin_room_bytes() >= get_thin_bytes(task));
+}
+
 // Only select_holder() may choose such a node. A move waits until the blocks are released.
 bool keeps_needed_copy(const Task& task, const Node& node) {
   const KeptCopy* copy = node.find_kept_copy(task.pair_id);
@@ -77,6 +101,7 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits,
   inbound_loads_.assign(limits.node_caps.size(), {});
   skip_reasons_.assign(limits.node_caps.size(), WaitReason::kBudget);
   expansions_.clear();
+  max_thin_room_bytes_.reset();
   pass_cost_ = 0;
   for (const Priority priority : {Priority::kPinned, Priority::kWriter, Priority::kExposed,
                                   Priority::kMove, Priority::kBackground}) {
@@ -196,6 +221,7 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   Grant grant{task.pair_id, assignment.source, assignment.target, assignment.replaced,
               assignment.purpose};
   grant.is_background = task.priority == Priority::kBackground;
+  grant.may_overcommit = may_overcommit(task, zone_.get_node(assignment.target));
   raise_grant(grant, get_requested_rate(task), task.priority);
   if (grant.rate == 0) return WaitReason::kSourceBusy;
   grant.base_rate = grant.rate;
@@ -369,9 +395,12 @@ std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Route& ro
   const Node* target = find_prepared_target(task, route, affinity, now);
   if (target == nullptr) {
     if (!task.is_degraded() && task.move->target) return WaitReason::kNoTarget;
-    const std::optional<WaitReason> reason = select_target(task, route, affinity, now);
-    return reason && is_blocking(*reason) ? select_holder(task, route, affinity, *reason, now)
-                                          : reason;
+    std::optional<WaitReason> reason = select_target(task, route, affinity, /*is_thin=*/false, now);
+    if (reason && is_blocking(*reason)) reason = select_holder(task, route, affinity, *reason, now);
+    if (reason != WaitReason::kNoSpace || !has_thin_target(task)) return reason;
+    const std::optional<WaitReason> thin_reason =
+        select_target(task, route, affinity, /*is_thin=*/true, now);
+    return thin_reason && is_blocking(*thin_reason) ? reason : thin_reason;
   }
   return assign_prepared_target(task, route, *target, now);
 }
@@ -391,8 +420,7 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
   const auto is_usable = [&](const Node& node) {
     return node.is_in_service() && node.get_io_health() == health && node.rack != source.rack &&
            source.can_reach(node) && !task.is_excluded(route.source, node.index, now) &&
-           node.get_room_for(task.pair_id) >= task.size_bytes &&
-           is_target_allowed(task, route, affinity, node) &&
+           has_room(task, node) && is_target_allowed(task, route, affinity, node) &&
            (may_share_server(task) || !affinity.shares_server(node));
   };
   if (!task.is_degraded() && task.move->target) {
@@ -484,8 +512,23 @@ bool CopyPlanner::is_space_reserved(const Task& task) const {
              policy_.writer_reserve);
 }
 
+bool CopyPlanner::has_thin_target(const Task& task) {
+  if (!task.get_writer_waiting_since()) return false;
+  if (!max_thin_room_bytes_) {
+    max_thin_room_bytes_ = 0;
+    pass_cost_ += zone_.get_nodes().size();
+    for (const Node& node : zone_.get_nodes()) {
+      if (!node.is_in_service()) continue;
+      max_thin_room_bytes_ =
+          std::max(*max_thin_room_bytes_, node.space.get_unreserved_thin_room_bytes());
+    }
+  }
+  return *max_thin_room_bytes_ >= get_thin_bytes(task);
+}
+
 std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& route,
-                                                     const Affinity& affinity, Time now) {
+                                                     const Affinity& affinity, bool is_thin,
+                                                     Time now) {
   if (is_space_reserved(task)) return WaitReason::kSpaceReserved;
   const Node& source = zone_.get_node(route.source);
   bool has_excluded_node = false;
@@ -493,8 +536,10 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
   bool is_other_domain_busy = false;
   const auto get_load = [&](const Node& node) -> std::optional<double> {
     ++pass_cost_;
-    if (!is_target_allowed(task, route, affinity, node) || keeps_needed_copy(task, node))
+    if (!is_target_allowed(task, route, affinity, node) || keeps_needed_copy(task, node) ||
+        (is_thin && node.space.get_unreserved_thin_room_bytes() < get_thin_bytes(task))) {
       return std::nullopt;
+    }
     if (!may_share_server(task) && affinity.shares_server(node)) {
       has_shared_node = true;
       return std::nullopt;
@@ -513,12 +558,13 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
            static_cast<double>(limits_->node_caps[node.index]);
   };
   const std::optional<NodeIndex> target =
-      selector_.select_node(task.size_bytes, {&source}, affinity, get_load);
+      selector_.select_node(is_thin ? 0 : task.size_bytes, {&source}, affinity, get_load);
   if (!target || zone_.get_node(*target).get_health() != NodeHealth::kHealthy) {
     if (const Node* slow = find_prepared_target(task, route, affinity, now, NodeHealth::kSlow))
       return assign_prepared_target(task, route, *slow, now);
   }
   if (!target) {
+    max_thin_room_bytes_ = is_thin ? std::nullopt : max_thin_room_bytes_;  // It may have fallen.
     if (has_excluded_node) return task.retry_reason;
     if (has_shared_node) return WaitReason::kSpreadGroup;
     return selector_.has_other_rack(source, route.replaced) ? WaitReason::kNoSpace

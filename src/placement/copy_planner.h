@@ -57,7 +57,9 @@ class CopyPlanner {
   std::optional<WaitReason> assign_task(Task& task, Time now);
   std::optional<WaitReason> assign_target(Task& task, const Route& route, Time now);
   std::optional<WaitReason> select_target(Task& task, const Route& route, const Affinity& affinity,
-                                          Time now);
+                                          bool is_thin, Time now);
+  // Whether some disk has physical room for the task's data. Scans the nodes once in a pass.
+  bool has_thin_target(const Task& task);
   // Takes the `reason` why select_target() has failed.
   std::optional<WaitReason> select_holder(Task& task, const Route& route, const Affinity& affinity,
                                           WaitReason reason, Time now);
@@ -99,6 +101,7 @@ class CopyPlanner {
   // What the task being planned is charged for each byte of the budget. A standby also pays for
   // those of the other slices, so that each slice gets an equal part.
   std::uint64_t charge_factor_ = 1;
+  std::optional<std::uint64_t> max_thin_room_bytes_;
   std::uint64_t planned_peak_rate_ = 0;
   std::uint64_t background_peak_rate_ = 0;
   // The fraction of the budget and of each cap that writers leave to exposed volumes.

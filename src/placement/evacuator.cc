@@ -12,6 +12,8 @@ constexpr std::size_t kNodesPerClearing = 8;
 // In one run, of the volumes that need room, and of the nodes for each.
 constexpr std::size_t kMaxInspectedCount = 32;
 constexpr std::size_t kSpareNodeCount = 3;
+// At a time, off one disk.
+constexpr std::size_t kMaxOvercommitMoveCount = 8;
 
 // The least copying per byte of space, and then the fewest moves.
 auto rank_by_copy_cost(const ReportedReplica* replica) {
@@ -165,6 +167,61 @@ void Evacuator::free_snapshot_space(Time now) {
     for (const ReportedReplica* replica : replicas) {
       if (moves_.move_replica(node, *replica, {Priority::kMove, MoveReason::kSnapshotSpace}, now))
         break;
+    }
+  }
+}
+
+std::uint64_t Evacuator::compute_excess_bytes(const Node& node) const {
+  std::uint64_t byte_count = node.space.get_overcommitted_bytes();
+  if (byte_count == 0) return 0;
+  for (const NodeIndex index : zone_.list_pool_nodes(node)) {
+    for (const KeptCopy& copy : zone_.get_node(index).kept_copies) {
+      if (copy.content == pb::KeptCopyReport::RELEASABLE)
+        byte_count = subtract_saturating(byte_count, copy.size_bytes);
+    }
+  }
+  return byte_count;
+}
+
+void Evacuator::end_overcommitments(Time now) {
+  absl::flat_hash_set<NodeIndex> busy_disks;
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kOvercommit)) {
+    const Task& task = moves_.get_task(pair_id);
+    const NodeIndex index = task.move->replaced;
+    if (task.blocked_until || zone_.get_node(index).space.get_overcommitted_bytes() == 0) {
+      moves_.cancel_move(pair_id, now);
+    } else {
+      busy_disks.insert(get_first_pool_node(index));
+    }
+  }
+  const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes(2);
+  for (const Node& node : zone_.get_nodes()) {
+    std::uint64_t excess_bytes = compute_excess_bytes(node);
+    if (excess_bytes == 0 || busy_disks.contains(get_first_pool_node(node.index))) continue;
+    // A former member that has returned holds a cached copy, and needs only a delta.
+    std::vector<std::pair<bool, const ReportedReplica*>> replicas;
+    for (const ReportedReplica& replica : node.replicas) {
+      const auto is_target = [&](NodeIndex index) {
+        const Node& target = zone_.get_node(index);
+        return target.is_in_service() && !target.shares_rack(zone_.get_node(replica.peer)) &&
+               target.space.get_free_bytes() >= replica.get_occupied_bytes();
+      };
+      const bool has_copy =
+          std::ranges::any_of(zone_.find_copy_holders(replica.pair_id), is_target);
+      if (has_copy || std::ranges::any_of(spare_nodes, is_target))
+        replicas.emplace_back(!has_copy, &replica);
+    }
+    std::ranges::sort(replicas, {}, [](const auto& entry) {
+      return std::pair(entry.first, rank_by_copy_cost(entry.second));
+    });
+    std::size_t move_count = 0;
+    for (const auto& [lacks_copy, replica] : replicas) {
+      if (excess_bytes == 0 || move_count == kMaxOvercommitMoveCount) break;
+      if (!moves_.move_replica(node, *replica, {Priority::kMove, MoveReason::kOvercommit}, now))
+        continue;
+      excess_bytes = subtract_saturating(excess_bytes, replica->get_occupied_bytes());
+      ++move_count;
+      busy_disks.insert(get_first_pool_node(node.index));
     }
   }
 }

@@ -24,6 +24,8 @@ class Evacuator {
   void move_relayed_pairs(Time now);
   // Moves one volume at a time off each node whose snapshots are running out of space.
   void free_snapshot_space(Time now);
+  // Moves volumes off each disk on which a re-mirror has exceeded the capacity.
+  void end_overcommitments(Time now);
   void make_room(Time now);
   // Keeps enough free space together on a few nodes that the largest volumes have a target before
   // they need one. Call survey_sizes() for every node first.
@@ -38,6 +40,8 @@ class Evacuator {
 
   // Returns the number of replicas that it examined.
   std::size_t start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now);
+  // What the sizes on the disk exceed its capacity by, once its former members are released.
+  [[nodiscard]] std::uint64_t compute_excess_bytes(const Node& node) const;
   // Returns false once the clearing has served its purpose or cannot.
   bool continue_clearing(PairId pair_id, Clearing& clearing, std::uint64_t leaving_bytes, Time now);
   // The replicas that can move off the node's pool to free `size_bytes`, or none if they do not

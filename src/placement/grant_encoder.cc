@@ -50,7 +50,8 @@ void GrantEncoder::read_ledger(NodeIndex node, Session& session) const {
       session.copies.pop_back();
     }
     session.copies.push_back({grant.pair_id, grant.rate, grant.target, grant.replaced,
-                              grant.purpose, zone_.get_member_version(grant.target)});
+                              grant.purpose, grant.may_overcommit,
+                              zone_.get_member_version(grant.target)});
   }
 }
 
@@ -61,6 +62,7 @@ void GrantEncoder::add_copy(const SentCopy& copy, pb::Grants& grants) const {
   *grant.mutable_target() = zone_.get_node(copy.target).description.member();
   grant.set_bytes_per_second(copy.rate);
   grant.set_purpose(copy.purpose);
+  grant.set_may_overcommit(copy.may_overcommit);
 }
 
 }  // namespace bulkhead::placement

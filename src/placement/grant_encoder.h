@@ -23,6 +23,7 @@ class GrantEncoder {
     NodeIndex target = 0;
     NodeIndex replaced = 0;
     pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;
+    bool may_overcommit = false;
     std::uint32_t target_version = 0;
     bool operator==(const SentCopy&) const = default;
   };

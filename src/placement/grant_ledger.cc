@@ -19,7 +19,9 @@ std::size_t GrantLedger::set_plan(std::vector<Grant> plan,
     entry->plan_number = plan_number_;
     entry->grant.is_background = planned.is_background;
     accounts_[planned.source].has_only_standbys &= planned.is_standby();
-    if (entry->grant.purpose != planned.purpose) {
+    if (entry->grant.purpose != planned.purpose ||
+        entry->grant.may_overcommit != planned.may_overcommit) {
+      entry->grant.may_overcommit = planned.may_overcommit;
       entry->grant.purpose = planned.purpose;
       mark_changed(planned.source);
     }

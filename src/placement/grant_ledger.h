@@ -42,6 +42,7 @@ struct Grant {
   bool is_for_rejoin = false;
   bool is_for_snapshots = false;  // With `is_for_rejoin`: for the snapshots that it sends instead.
   bool is_background = false;
+  bool may_overcommit = false;
 
   [[nodiscard]] bool is_standby() const {
     return is_background && purpose == pb::CopyGrant::STANDBY;

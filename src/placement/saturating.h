@@ -1,11 +1,3 @@
 #pragma once
 
-#include <cstdint>
-
-namespace bulkhead::placement {
-
-constexpr std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
-  return minuend > subtrahend ? minuend - subtrahend : 0;
-}
-
-}  // namespace bulkhead::placement
+#include "common/saturating.h"  // IWYU pragma: export

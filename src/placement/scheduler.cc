@@ -357,6 +357,7 @@ void Scheduler::finish_sweep(Time now) {
   if (limits_.zone_peak_rate == 0) return;
   evacuator_.move_relayed_pairs(now);
   evacuator_.free_snapshot_space(now);
+  evacuator_.end_overcommitments(now);
   if (!may_rebalance(now)) return;
   evacuator_.gather_spare(now);
   rebalancer_.balance_space(now);

@@ -10,6 +10,8 @@ namespace bulkhead::placement {
 void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
   unwritten_bytes_ =
       report.has_unwritten_bytes() ? std::optional(report.unwritten_bytes()) : std::nullopt;
+  thin_room_bytes_ =
+      report.has_thin_room_bytes() ? std::optional(report.thin_room_bytes()) : std::nullopt;
   std::uint64_t provisioned_bytes = report.provisioned_bytes();
   std::uint64_t released_bytes = 0;
   for (const pb::CandidateReport& candidate : report.candidates()) {

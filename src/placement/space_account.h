@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/saturating.h"
 #include "common/types.h"
 #include "placement/timing.h"
 #include "protocol/recovery.pb.h"
@@ -70,12 +71,26 @@ class SpaceAccount {
     const std::uint64_t capacity = pool_node_count_ * capacity_bytes_;
     return capacity - std::min(capacity, provisioned_bytes_ + other_provisioned_bytes_);
   }
+  // By how much the reported sizes exceed the disk's capacity.
+  [[nodiscard]] std::uint64_t get_overcommitted_bytes() const {
+    return subtract_saturating(provisioned_bytes_ + other_provisioned_bytes_,
+                               pool_node_count_ * capacity_bytes_);
+  }
   // What the node can take, and its part of that in a sum over nodes.
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     const std::uint64_t capacity = pool_node_count_ * capacity_bytes_;
     return capacity - std::min(capacity, get_used_bytes() + other_used_bytes_);
   }
   [[nodiscard]] std::uint64_t get_free_share() const { return get_free_bytes() / pool_node_count_; }
+  // Whether the node's members hold credits, so that a re-mirror may exceed its capacity.
+  [[nodiscard]] bool can_overcommit() const { return thin_room_bytes_.has_value(); }
+  // The physical space of its disk for further members. Standbys count as free.
+  [[nodiscard]] std::uint64_t get_thin_room_bytes() const { return thin_room_bytes_.value_or(0); }
+  // The same, less the reservations that no report includes yet.
+  [[nodiscard]] std::uint64_t get_unreserved_thin_room_bytes() const {
+    return subtract_saturating(get_thin_room_bytes(),
+                               reserved_bytes_ + other_used_bytes_ - other_provisioned_bytes_);
+  }
   // What an unreserved standby occupies here, what all of them do, and what they may.
   [[nodiscard]] std::uint64_t get_standby_cost(std::uint64_t size_bytes,
                                                std::uint64_t stored_bytes) const {
@@ -117,6 +132,7 @@ class SpaceAccount {
   std::optional<std::uint64_t> unwritten_bytes_;
   std::uint64_t standby_size_bytes_ = 0;
   std::uint64_t standby_stored_bytes_ = 0;
+  std::optional<std::uint64_t> thin_room_bytes_;
   std::uint64_t reserved_bytes_ = 0;
   std::vector<Reservation> reservations_;  // Oldest first.
 };

@@ -298,7 +298,8 @@ bool StandbyPlanner::can_keep(const Option& option, const Node& target, Time now
                                 (hold_down_.is_active() ||
                                  is_recent(target.reported_at, policy_.correlated_hold_down, now));
   return is_available && target.rack != option.node.rack && target.rack != option.peer.rack &&
-         target.get_room_for(option.replica.pair_id) >= option.replica.size_bytes;
+         (target.get_room_for(option.replica.pair_id) >= option.replica.size_bytes ||
+          (target.space.can_overcommit() && !option.replica.rules.has_reserved_standby()));
 }
 
 const Node* StandbyPlanner::find_holder(const Option& option, Time now) const {
@@ -360,8 +361,11 @@ const Node* StandbyPlanner::select_target(const Option& option) {
                static_cast<double>(node.space.get_capacity()) +
            (displaced_ids->empty() ? 0 : 1);
   };
+  // A standby that can be promoted without its size needs room only for its data.
+  const bool is_thin = option.node.space.can_overcommit() && !replica.rules.has_reserved_standby();
+  const std::uint64_t size_bytes = is_thin ? 0 : replica.size_bytes;
   const std::optional<NodeIndex> index =
-      selector_.select_node(replica.size_bytes, {&option.node, &option.peer}, affinity, get_load);
+      selector_.select_node(size_bytes, {&option.node, &option.peer}, affinity, get_load);
   if (!index) return nullptr;
   const Node& target = zone_.get_node(*index);
   const bool is_usable =

@@ -95,6 +95,8 @@ const char* get_purpose_name(const Task& task) {
       return "maintenance";
     case MoveReason::kRelayed:
       return "relayed";
+    case MoveReason::kOvercommit:
+      return "overcommit";
     case MoveReason::kSnapshotSpace:
       return "snapshot_space";
     case MoveReason::kResize:

@@ -271,7 +271,8 @@ void CatchUp::handle_write(NodeId sender, const PeerChannel* relay, const pb::Pe
   std::optional<Buffer> data = assemble_write(replica->get_id(), write, payload);
   if (!data) return;
   // The next sync brings it again, unless this member has been replaced by then.
-  if (!write.has_snapshot_record() && !replicas_.get_space().make_room_for_write(*replica, range))
+  if (!write.has_snapshot_record() &&
+      !replicas_.get_space().make_room_for_write(*replica, range, data->empty()))
     return;
   if (is_bug_injected("catch_up_without_data")) data = Buffer();
   // A block has been repaired meanwhile. After the next sync, the sender asks for its content.

@@ -258,6 +258,7 @@ void CopySource::begin_copy(Replica& replica) {
     remirror.set_has_bad_blocks(replica.get_bad_block_count() > 0 ||
                                 (replica.get_record().may_hold_missing_blocks() &&
                                  begin.last_sequence() > begin.committed_sequence()));
+    if (grant_.may_overcommit()) remirror.set_thin_bytes(context_.store.get_stored_bytes(pair_id_));
     remirror.set_is_peer_lost(context_.replicas.get_trust().is_peer_lost(replica));
     const std::vector<std::uint64_t> cut_ids =
         context_.replicas.get_snapshots().list_cut_ids(pair_id_, /*includes_damaged=*/false);

@@ -428,7 +428,7 @@ bool Repairer::try_offered_blocks(Replica& replica, Repair& repair) {
                          !may_have_been_read(replica, repair.acknowledged_origin.value_or(origin));
   if (!(is_exact || is_unread) || !replica.is_primary() || !Replicator::can_submit_write(replica) ||
       range.get_end() > replica.get_writable_size() ||
-      !replicator_.get_space().can_write(replica, range)) {
+      !replicator_.has_space_for_write(replica, range, /*is_trim=*/false)) {
     return false;
   }
   count_repair(repair);

@@ -291,6 +291,8 @@ void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& m
     }
     pb::PeerMessage reply = make_peer_message(PairId(message.volume_id()), message.exchange_id());
     *reply.mutable_sync_reply() = describe_replica(*flushed);
+    if (const auto credit_bytes = store_.get_credit(flushed->get_id()))
+      reply.mutable_sync_reply()->set_credit_bytes(*credit_bytes);
     send_to_peer(*flushed, reply);
   });
 }
@@ -314,6 +316,11 @@ void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& mes
     replicas_.get_trust().weigh_evidence(replica, {.is_peer_lost = true});
   if (reconcile_with_peer(replica, message.sync_reply()) && message.sync_reply().is_paired()) {
     replicas_.pair_replica(replica);
+    // Both members have flushed since their credits last changed.
+    const Sequence sequence = replica.get_stored().last_sequence;
+    PairCredits& credits = replica.get_progress().credits;
+    credits.primary.account.apply_statement({sequence, store_.get_credit(replica.get_id())});
+    credits.mirror.account.apply_statement(read_statement(sequence, message.sync_reply()));
   } else {
     abandon_sync(replica);
   }

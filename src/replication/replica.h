@@ -7,6 +7,7 @@
 
 #include "common/callback_scope.h"
 #include "protocol/node_state.pb.h"
+#include "replication/credit_account.h"
 #include "replication/disposal.h"
 #include "replication/replica_state.h"
 #include "replication/trust.h"
@@ -56,6 +57,7 @@ struct StreamProgress {
   std::optional<Time> mirror_awaited_since;
   std::pair<Sequence, std::uint64_t> mirror_position;
   bool is_mirror_stalled = false;  // That has lasted long, and the mirror's disk is the cause.
+  PairCredits credits;
 };
 
 // The last sync request that the mirror has accepted, as far as this member knows.

@@ -236,7 +236,7 @@ void ReplicaTable::replace_bad_block(Replica& replica, std::uint64_t offset, Rea
   const bool fits_all_images = !replica.has_inherited_marks() &&
                                (is_marker || replica.get_integrity() == Integrity::kProven);
   if ((!fits_all_images || is_marker) &&
-      space_.make_room_for_write(replica, {offset, kBlockSize})) {
+      space_.make_room_for_repair(replica, {offset, kBlockSize})) {
     store_.install_blocks(replica.get_id(), offset, std::move(content), version);
   } else if (fits_all_images) {
     store_.repair_blocks(replica.get_id(), offset, std::move(content));

@@ -115,10 +115,11 @@ std::uint64_t ReplicaTable::compute_revert_bytes(const Replica& replica,
   std::uint64_t byte_count = 0;
   for (const Replica* member : list_reverting_members(replicas_, replica, record)) {
     const ImageId image(member->get_id(), snapshot_id);
-    byte_count +=
-        snapshots_.find_snapshot(image) != nullptr
-            ? store_.compute_revert_pinned_bytes(image)
-            : store_.compute_newly_pinned_bytes(image.pair_id, {0, member->get_stored().size});
+    const ByteRange range{0, member->get_stored().size};
+    byte_count += snapshots_.find_snapshot(image) != nullptr
+                      ? store_.compute_revert_pinned_bytes(image)
+                      : store_.compute_newly_pinned_bytes(image.pair_id, range) +
+                            store_.compute_uncredited_bytes(image.pair_id, range, /*is_trim=*/true);
   }
   return byte_count;
 }
@@ -140,14 +141,16 @@ Status ReplicaTable::create_stored_replica(pb::ReplicaRecord& record) {
     if (const std::optional<ImageId> origin = snapshots_.find_cut(config.origin().cut_id())) {
       // A cut during a resize includes the reservation.
       const std::uint64_t size = std::max(config.size_bytes(), store_.find_snapshot(*origin)->size);
-      Status status = store_.clone_replica(*origin, id, size, encode_record(record, size));
+      Status status = store_.clone_replica(*origin, id, size, encode_record(record, size),
+                                           space_.get_first_head_limit(size));
       if (status.ok() || store_.get_free_bytes() < round_up(size, kChunkSize)) return status;
     }
     spdlog::warn("volume {}: this node cannot clone cut {:016x}, so its replica starts as stale",
                  format_volume_id(id), config.origin().cut_id());
     encode_state(ReplicaState::kPartialMember, record);
   }
-  return store_.create_replica(id, config.size_bytes(), encode_record(record, config.size_bytes()));
+  return store_.create_replica(id, config.size_bytes(), encode_record(record, config.size_bytes()),
+                               space_.get_first_head_limit(config.size_bytes()));
 }
 
 void ReplicaTable::handle_snapshot_change(PairId id) {

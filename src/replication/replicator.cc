@@ -26,11 +26,8 @@ Replicator::Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas,
       inbound_(inbound),
       scheduler_(scheduler),
       on_progress_(std::move(on_progress)),
-      space_(runtime, store, replicas,
-             [this](Replica& replica, const pb::PeerMessage& message) {
-               replica.is_primary() ? send_to_mirror(replica, message, {})
-                                    : send_to_primary(replica, message);
-             }),
+      space_(runtime, store, replicas, std::bind_front(&Replicator::send_to_peer, this)),
+      credits_(runtime, store, replicas, std::bind_front(&Replicator::send_to_peer, this)),
       flush_timer_(runtime),
       activity_timer_(runtime) {}
 
@@ -50,6 +47,12 @@ bool Replicator::can_submit_write(const Replica& replica) {
   return replica.is_paired() && replica.get_link()->get_state() == PeerLink::State::kUp &&
          replica.get_stored().uncommitted_writes.size() < get_uncommitted_write_limit(size) &&
          !replica.get_load().write_limit.is_blocked();
+}
+
+bool Replicator::has_space_for_write(Replica& replica, ByteRange range, bool is_trim) {
+  // Both requests travel together. The credit comes first, because it may take free space.
+  const bool has_credit = credits_.can_write(replica, range, is_trim);
+  return space_.can_write(replica, range) && has_credit;
 }
 
 pb::PeerMessage Replicator::make_next_write(Replica& replica) {
@@ -73,8 +76,10 @@ Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data
   write.set_length(range.length);
   write.set_pinned_bytes(store_.compute_newly_pinned_bytes(replica.get_id(), range));
   space_.consume_grant(replica, write.pinned_bytes());
+  credits_.debit_write(replica, Sequence(write.sequence()), range, /*is_trim=*/data.empty());
   send_to_mirror(replica, message, data);
   replicas_.append_write(replica, range, std::move(data));
+  credits_.request_ahead(replica);
   add_to_flush_batch(replica);
   return Sequence(write.sequence());
 }
@@ -83,6 +88,8 @@ void Replicator::submit_snapshot_record(Replica& replica, pb::SnapshotRecord rec
   pb::PeerMessage message = make_next_write(replica);
   record.set_sequence(message.write().sequence());
   *message.mutable_write()->mutable_snapshot_record() = record;
+  if (record.revert_number() != 0)
+    CreditManager::begin_revert(replica, Sequence(record.sequence()));
   send_to_mirror(replica, message, {});
   if (replicas_.append_snapshot_record(replica, record)) add_to_flush_batch(replica);
 }
@@ -178,6 +185,10 @@ void Replicator::send_to_primary(const Replica& replica, const pb::PeerMessage& 
   inbound_.send(NodeId(replica.get_peer().node_id()), message);
 }
 
+void Replicator::send_to_peer(Replica& replica, const pb::PeerMessage& message) {
+  replica.is_primary() ? send_to_mirror(replica, message, {}) : send_to_primary(replica, message);
+}
+
 void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer payload) {
   // Leaving a pairing tells the primary, so a message of an earlier one needs no answer.
   Replica* replica = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
@@ -196,17 +207,21 @@ void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer p
     }
     space_.consume_grant(*replica, write.pinned_bytes());
     // It may hold snapshots that the primary lacks. It is then replaced like a lost member.
-    if (!replicas_.get_space().make_room_for_write(*replica, {write.offset(), write.length()}))
+    if (!replicas_.get_space().make_room_for_write(*replica, {write.offset(), write.length()},
+                                                   payload.empty()))
       return replicas_.unpair_replica(*replica);
     unflushed_tickets_.push_back(get_flow(*replica)->start_mirrored_write(
         payload.size(), write.is_hot(), runtime_.get_time()));
     replicas_.append_write(*replica, {write.offset(), write.length()}, std::move(payload));
     if (is_bug_injected("acknowledge_before_mirror_flush")) {
-      return handle_durable(*replica, Sequence(write.sequence()));
+      return handle_durable(*replica,
+                            {Sequence(write.sequence()), store_.get_credit(replica->get_id())});
     }
     add_to_flush_batch(*replica);
   } else if (message.has_space_request()) {
     space_.handle_message(*replica, message);
+  } else if (message.has_credit_request()) {
+    credits_.handle_message(*replica, message);
   } else if (message.has_confirm()) {
     handle_confirmation(*replica, message.confirm());
   } else {
@@ -231,8 +246,13 @@ void Replicator::handle_mirror_message(const pb::PeerMessage& message) {
     on_progress_(*replica);
   } else if (message.has_space_grant()) {
     space_.handle_message(*replica, message);
+  } else if (message.has_credit_reply()) {
+    credits_.handle_message(*replica, message);
   } else {
-    replica->get_progress().mirror_durable_sequence = Sequence(message.durable_sequence());
+    const Sequence sequence(message.durable_sequence());
+    replica->get_progress().mirror_durable_sequence = sequence;
+    replica->get_progress().credits.mirror.account.apply_statement(
+        read_statement(sequence, message));
     if (message.constrains_tenant()) get_flow(*replica)->constrain_tenant(runtime_.get_time());
     advance_commit(*replica);
   }
@@ -249,7 +269,7 @@ void Replicator::flush_batch() {
   struct Entry {
     PairId id;
     std::uint64_t pairing_id;
-    Sequence sequence;
+    CreditStatement statement;
   };
   std::vector<Entry> entries;
   entries.reserve(unflushed_ids_.size());
@@ -257,25 +277,29 @@ void Replicator::flush_batch() {
     Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr) continue;
     replica->get_load().is_in_flush_batch = false;
-    entries.push_back({id, replica->get_pairing_id(), replica->get_stored().last_sequence});
+    entries.push_back({id,
+                       replica->get_pairing_id(),
+                       {replica->get_stored().last_sequence, store_.get_credit(id)}});
   }
   unflushed_ids_.clear();
   store_.flush(
       [this, entries = std::move(entries), tickets = std::exchange(unflushed_tickets_, {})] {
         for (const Entry& entry : entries) {
           Replica* replica = replicas_.find_pairing(entry.id, entry.pairing_id);
-          if (replica != nullptr && replica->is_paired()) handle_durable(*replica, entry.sequence);
+          if (replica != nullptr && replica->is_paired()) handle_durable(*replica, entry.statement);
         }
       });
 }
 
-void Replicator::handle_durable(Replica& replica, Sequence sequence) {
+void Replicator::handle_durable(Replica& replica, const CreditStatement& statement) {
   if (replica.is_primary()) {
-    replica.get_progress().local_durable_sequence = sequence;
+    replica.get_progress().local_durable_sequence = statement.sequence;
+    replica.get_progress().credits.primary.account.apply_statement(statement);
     return advance_commit(replica);
   }
   pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
-  message.set_durable_sequence(sequence);
+  message.set_durable_sequence(statement.sequence);
+  if (statement.credit_bytes) message.set_credit_bytes(*statement.credit_bytes);
   message.set_constrains_tenant(get_flow(replica)->should_constrain_primary(runtime_.get_time()));
   send_to_primary(replica, message);
 }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "replication/credit_manager.h"
 #include "replication/replica_table.h"
 #include "replication/snapshot_space.h"
 #include "replication/writer_table.h"
@@ -21,8 +22,14 @@ class Replicator {
 
   // False also while the mirror is late: what is not logged meanwhile needs no catch-up.
   [[nodiscard]] static bool can_submit_write(const Replica& replica);
+  // Whether both members have the space for the write. If not, a change of the replica follows.
+  bool has_space_for_write(Replica& replica, ByteRange range, bool is_trim);
+  // While it stays the same, a write that has no space need not ask again.
+  [[nodiscard]] std::uint64_t get_space_generation() const {
+    return space_.get_generation() + credits_.get_generation();
+  }
   // The write may be acknowledged once the committed sequence reaches the returned number. Empty
-  // `data` zeroes the range. Requires SnapshotSpace::can_write().
+  // `data` zeroes the range. Requires has_space_for_write().
   Sequence submit_write(Replica& replica, ByteRange range, Buffer data);
   // Gives `record` the next sequence number. Every earlier write is committed.
   void submit_snapshot_record(Replica& replica, pb::SnapshotRecord record);
@@ -35,6 +42,7 @@ class Replicator {
   const std::shared_ptr<IoFlow>& get_flow(Replica& replica);
   [[nodiscard]] IoScheduler& get_scheduler() const { return scheduler_; }
   [[nodiscard]] SnapshotSpace& get_space() { return space_; }
+  [[nodiscard]] CreditManager& get_credits() { return credits_; }
   // A further flow of the replica's tenant.
   std::shared_ptr<IoFlow> open_flow(const Replica& replica);
 
@@ -48,11 +56,12 @@ class Replicator {
   void handle_confirmation(Replica& replica, const pb::Confirmation& confirmation);
   void send_to_mirror(Replica& replica, const pb::PeerMessage& message, Buffer payload);
   void send_to_primary(const Replica& replica, const pb::PeerMessage& message);
+  void send_to_peer(Replica& replica, const pb::PeerMessage& message);
   static bool is_next_write(const Replica& replica, const pb::ReplicatedWrite& write,
                             const Buffer& payload);
   void add_to_flush_batch(Replica& replica);
   void flush_batch();
-  void handle_durable(Replica& replica, Sequence sequence);
+  void handle_durable(Replica& replica, const CreditStatement& statement);
   void advance_commit(Replica& replica);
   void check_active_replicas();
   void check_mirror_stall(Replica& replica, Time now);
@@ -65,6 +74,7 @@ class Replicator {
   IoScheduler& scheduler_;
   absl::AnyInvocable<void(Replica&)> on_progress_;
   SnapshotSpace space_;
+  CreditManager credits_;
   std::vector<IoTicket> unflushed_tickets_;  // Of mirrored writes.
   std::vector<PairId> unflushed_ids_;
   std::vector<PairId> active_ids_;

@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/injected_bug.h"
+#include "common/saturating.h"
 #include "common/volume_id.h"
+#include "protocol/credit_limits.h"
+#include "protocol/snapshot_space_limits.h"
 #include "protocol/volume_operation.h"
 #include "replication/replica_record.h"
 #include "replication/replica_table.h"
@@ -17,6 +21,9 @@ constexpr Duration kPromotionTimeout = std::chrono::seconds(5);
 // limit leaves room for the writes that are pending, and standbys stop growing at the second.
 constexpr std::uint64_t kFileSystemEvictionBytes = 128 * kMiB;
 constexpr std::uint64_t kFileSystemStandbyBytes = 2 * kFileSystemEvictionBytes;
+// A credit that no write needs yet takes at most this part of the room.
+constexpr std::uint64_t kExtraCreditDivisor = 8;
+constexpr Duration kLackingCreditLifetime = std::chrono::milliseconds(500);
 
 bool is_evictable_copy(const pb::BeginCopy& begin) {
   return begin.is_standby() &&
@@ -26,6 +33,15 @@ bool is_evictable_copy(const pb::BeginCopy& begin) {
 SpaceManager::Eviction get_eviction(const pb::BeginCopy& begin) {
   return is_evictable_copy(begin) ? SpaceManager::Eviction::kCaches
                                   : SpaceManager::Eviction::kStandbys;
+}
+
+// For an injected bug.
+void delete_other_member(ReplicaTable& replicas, PairId spared_id) {
+  for (auto& [id, replica] : replicas.get_replicas()) {
+    if (id == spared_id || !replica.is_member()) continue;
+    replicas.try_delete_replica(replica, DisposalFacts::Cause::kTombstone);
+    return;
+  }
 }
 
 }  // namespace
@@ -50,14 +66,104 @@ std::uint64_t SpaceManager::compute_reserved_bytes() const {
          store_.compute_releasable_bytes(list_evictable_ids());
 }
 
-std::uint64_t SpaceManager::compute_unreserved_bytes() const {
+std::uint64_t SpaceManager::compute_evictable_physical_bytes() const {
+  const std::vector<PairId> ids = list_evictable_ids();
+  std::uint64_t byte_count = store_.compute_releasable_bytes(ids);
+  std::uint64_t provisioned_bytes = 0;
+  for (const PairId id : ids) {
+    const StoredReplica& stored = *store_.find_replica(id);
+    byte_count += stored.get_committed_bytes();
+    provisioned_bytes += stored.get_provisioned_bytes();
+  }
+  return subtract_saturating(byte_count, provisioned_bytes);
+}
+
+std::uint64_t SpaceManager::compute_unprovisioned_bytes() const {
   const DiskSpace disk = store_.get_disk_space();
-  return disk.capacity_bytes -
-         std::min(disk.capacity_bytes, disk.other_reserved_bytes + compute_reserved_bytes());
+  return subtract_saturating(disk.capacity_bytes,
+                             disk.other_reserved_bytes + compute_reserved_bytes());
+}
+
+std::uint64_t SpaceManager::compute_physical_room() const {
+  const DiskSpace disk = store_.get_disk_space();
+  return subtract_saturating(disk.capacity_bytes,
+                             disk.other_committed_bytes + compute_committed_bytes());
+}
+
+// Without overcommitted replicas, the physical space is never the smaller one.
+std::uint64_t SpaceManager::compute_unreserved_bytes() const {
+  const std::uint64_t byte_count = compute_unprovisioned_bytes();
+  return store_.get_overcommitted_bytes() + store_.get_disk_space().other_overcommitted_bytes == 0
+             ? byte_count
+             : std::min(byte_count, compute_physical_room());
+}
+
+std::uint64_t SpaceManager::compute_disk_provisioned_bytes() const {
+  const DiskSpace disk = store_.get_disk_space();
+  return disk.other_reserved_bytes + disk.other_overcommitted_bytes + compute_reported_bytes();
+}
+
+// Writes that pin have no logged credit, and rely on the space that is kept here. A disk whose
+// sizes fit keeps no more than they leave, so it has room for every member's whole size.
+std::uint64_t SpaceManager::compute_credit_room(bool is_overcommitted) const {
+  const DiskSpace disk = store_.get_disk_space();
+  const std::uint64_t floor_bytes = disk.capacity_bytes / 100 * kPinningFloorPercent;
+  const std::uint64_t provisioned_bytes = compute_disk_provisioned_bytes();
+  std::uint64_t kept_bytes =
+      floor_bytes + disk.other_set_aside_bytes + store_.get_set_aside_bytes();
+  if (provisioned_bytes <= disk.capacity_bytes) {
+    kept_bytes = std::min(kept_bytes, disk.capacity_bytes - provisioned_bytes);
+  } else if (is_overcommitted) {
+    kept_bytes += floor_bytes;  // The members that were here first wait last.
+  }
+  return subtract_saturating(compute_physical_room(), kept_bytes);
+}
+
+void SpaceManager::enable_credits() {
+  if (std::exchange(has_credits_, true)) return;
+  for (const auto& [id, replica] : replicas_.get_replicas()) replicas_.notify_change(id);
+}
+
+std::uint64_t SpaceManager::get_first_head_limit(std::uint64_t size) const {
+  return has_credits_ && size > 2 * get_credit_floor(size) ? get_credit_floor(size) : 0;
+}
+
+void SpaceManager::adjust_credit(const Replica& replica, const pb::CreditRequest& request) {
+  const PairId id = replica.get_id();
+  const StoredReplica& stored = replica.get_stored();
+  const std::optional<std::uint64_t> credit_bytes = store_.get_credit(id);
+  if (!credit_bytes || *credit_bytes >= std::max(request.target_bytes(), request.needed_bytes())) {
+    if (request.may_shrink())
+      store_.set_credit(id, request.target_bytes(), stored.is_overcommitted).IgnoreError();
+    return;
+  }
+  const std::uint64_t rest_bytes = round_up(stored.size, kChunkSize) - stored.get_committed_bytes();
+  const std::uint64_t room_bytes = compute_credit_room(stored.is_overcommitted);
+  std::uint64_t added_bytes =
+      std::min(subtract_saturating(request.needed_bytes(), *credit_bytes), rest_bytes);
+  if (added_bytes > room_bytes) {
+    lacking_credit_bytes_ = added_bytes - room_bytes;
+    credit_refused_at_ = runtime_.get_time();
+    if (is_bug_injected("evict_member_for_credit")) delete_other_member(replicas_, id);
+    return;
+  }
+  if (!make_physical_room(added_bytes, id)) return;
+  const std::uint64_t extra_bytes =
+      std::min({subtract_saturating(request.target_bytes(), *credit_bytes + added_bytes),
+                (room_bytes - added_bytes) / kExtraCreditDivisor,
+                subtract_saturating(store_.get_physical_free_bytes(),
+                                    added_bytes + store_.get_set_aside_bytes())});
+  added_bytes += round_down(extra_bytes, kChunkSize);
+  store_.set_credit(id, *credit_bytes + added_bytes, stored.is_overcommitted).IgnoreError();
+}
+
+std::uint64_t SpaceManager::get_lacking_credit_bytes() const {
+  return runtime_.get_time() < credit_refused_at_ + kLackingCreditLifetime ? lacking_credit_bytes_
+                                                                           : 0;
 }
 
 std::uint64_t SpaceManager::compute_unwritten_bytes() const {
-  std::uint64_t bytes = compute_reserved_bytes() + store_.get_unused_bytes();
+  std::uint64_t bytes = store_.get_unused_bytes();
   for (const PairId id : list_evictable_ids()) {
     // What clones pin of it is in the reserved bytes already.
     const std::uint64_t stored_bytes = store_.get_stored_bytes(id);
@@ -65,7 +171,13 @@ std::uint64_t SpaceManager::compute_unwritten_bytes() const {
                  ? std::min(stored_bytes, store_.compute_releasable_bytes({&id, 1}))
                  : stored_bytes;
   }
-  return bytes - std::min(bytes, store_.get_capacity());
+  if (!has_credits_)
+    return subtract_saturating(bytes + compute_reserved_bytes(), store_.get_capacity());
+  // Placement adds the shard's part of the space that no size claims.
+  const std::uint64_t capacity = store_.get_disk_space().capacity_bytes;
+  return subtract_saturating(bytes,
+                             subtract_saturating(capacity, compute_disk_provisioned_bytes()) /
+                                 (capacity / store_.get_nominal_capacity()));
 }
 
 bool SpaceManager::make_room(std::uint64_t byte_count, PairId spared_id) {
@@ -76,13 +188,41 @@ bool SpaceManager::make_room(std::uint64_t byte_count, PairId spared_id) {
   return true;
 }
 
-bool SpaceManager::make_room_for_write(const Replica& replica, ByteRange range) {
+bool SpaceManager::make_physical_room(std::uint64_t byte_count, PairId spared_id) {
+  if (store_.request_physical_bytes(byte_count)) return false;
+  while (store_.get_physical_free_bytes() < byte_count) {
+    if (compute_physical_room() < byte_count ||
+        !evict_one_candidate(Eviction::kStandbys, spared_id)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool SpaceManager::make_room_for_repair(const Replica& replica, ByteRange block) {
   const PairId id = replica.get_id();
-  if (make_room(store_.compute_newly_pinned_bytes(id, range), id)) return true;
+  const std::optional<std::uint64_t> credit_bytes = store_.get_credit(id);
+  bool has_row = false;
+  store_.visit_head_rows(id, block, [&](std::uint64_t) { has_row = true; });
+  if (has_row || !credit_bytes) return make_room_for_write(replica, block, /*is_trim=*/false);
+  return make_physical_room(kChunkSize, id) &&
+         store_.set_credit(id, *credit_bytes + kChunkSize, replica.get_stored().is_overcommitted)
+             .ok();
+}
+
+bool SpaceManager::make_room_for_write(const Replica& replica, ByteRange range, bool is_trim) {
+  const PairId id = replica.get_id();
+  const std::uint64_t pinned_bytes = store_.compute_newly_pinned_bytes(id, range);
+  const std::uint64_t uncredited_bytes = store_.compute_uncredited_bytes(id, range, is_trim);
+  if (uncredited_bytes > 0 && replica.is_intact()) ++uncredited_write_count_;
+  if (make_room(pinned_bytes, id) &&
+      (uncredited_bytes == 0 || make_physical_room(pinned_bytes + uncredited_bytes, id))) {
+    return true;
+  }
   // A partial snapshot shares chunks with the head that the peer's does not, so nobody has set
   // space aside for them.
   return replicas_.get_snapshots().delete_partial_snapshots(id) &&
-         make_room_for_write(replica, range);
+         make_room_for_write(replica, range, is_trim);
 }
 
 // A message may take several installs into one chunk, and each asks for room for a new one.
@@ -160,7 +300,8 @@ EvictableSpace SpaceManager::describe_evictable_space() const {
   if (victims.empty()) return {};
   const auto [is_unavailable, kind] = victims.front().first;
   return {.byte_count = store_.compute_releasable_bytes(list_evictable_ids()),
-          .rank = (is_unavailable ? 2U : 0U) + (kind == Eviction::kCaches ? 0U : 1U)};
+          .rank = (is_unavailable ? 2U : 0U) + (kind == Eviction::kCaches ? 0U : 1U),
+          .committed_bytes = compute_evictable_physical_bytes()};
 }
 
 bool SpaceManager::evict_one_candidate(Eviction eviction, PairId spared_id) {
@@ -202,6 +343,31 @@ void SpaceManager::index_replica(const Replica& replica) {
   standby_ids_.erase(id);
   if (replica.is_cached()) cached_ids_.insert(id);
   if (replica.is_evictable_standby()) standby_ids_.insert(id);
+  if (replica.get_stored().is_overcommitted && overcommitted_ids_.insert(id).second &&
+      !overcommitment_timer_.is_pending()) {
+    overcommitment_timer_.start(kAllocationRetryInterval, [this] { end_overcommitments(); });
+  }
+}
+
+bool SpaceManager::can_provision(std::uint64_t size) const {
+  return compute_unprovisioned_bytes() + get_provisioned_size(size, false) >=
+         size + store_.get_disk_space().capacity_bytes / 100 * (kLowSpacePercent + 1);
+}
+
+void SpaceManager::end_overcommitments() {
+  bool is_disk_full = false;
+  for (const PairId id : std::exchange(overcommitted_ids_, {})) {
+    const Replica* replica = replicas_.find_replica(id);
+    if (replica == nullptr || !replica->get_stored().is_overcommitted) continue;
+    if (replica->is_cached()) {
+      store_.set_replica_reserved(id, false).IgnoreError();
+    } else if (!is_disk_full && can_provision(replica->get_stored().size)) {
+      store_.set_replica_reserved(id, true).IgnoreError();
+    } else {
+      is_disk_full = is_disk_full || !can_provision(kChunkSize);
+    }
+    index_replica(*replica);
+  }
 }
 
 void SpaceManager::forget_replica(PairId id) {
@@ -248,7 +414,15 @@ Status SpaceManager::allocate_candidate(const pb::ReplicaRecord& record,
                                         const pb::BeginCopy& begin) {
   const PairId id(record.config().volume_id());
   const std::uint64_t size = record.config().size_bytes();
+  if (const StoredReplica* stored = store_.find_replica(id);
+      begin.remirror().has_thin_bytes() && (stored == nullptr || !stored->is_reserved)) {
+    return allocate_thin_candidate(record, begin.remirror().thin_bytes());
+  }
   if (store_.find_replica(id) == nullptr) {
+    if (compute_unreserved_bytes() < size && is_evictable_copy(begin) && !has_credits_) {
+      return make_error(StatusCode::kResourceExhausted, "no space to reserve volume {} later",
+                        format_volume_id(id));
+    }
     if (is_evictable_copy(begin)) return create_unreserved_replica(record);
     return allocate(size, get_eviction(begin),
                     [&] { return store_.create_replica(id, size, encode_record(record)); });
@@ -260,14 +434,43 @@ Status SpaceManager::allocate_candidate(const pb::ReplicaRecord& record,
   return {};
 }
 
+Status SpaceManager::allocate_thin_candidate(const pb::ReplicaRecord& record,
+                                             std::uint64_t stored_bytes) {
+  const PairId id(record.config().volume_id());
+  const std::uint64_t size = get_reserved_size(record.config());
+  const bool is_new = store_.find_replica(id) == nullptr;
+  std::uint64_t row_bytes = 0;
+  if (!is_new) {
+    promotion_times_[id] = runtime_.get_time();
+    row_bytes = store_.get_head_row_bytes(id);
+  }
+  const std::uint64_t credit_bytes =
+      subtract_saturating(stored_bytes, is_new ? 0 : store_.get_stored_bytes(id)) +
+      get_credit_floor(size);
+  const std::uint64_t byte_count = std::min(row_bytes + credit_bytes, round_up(size, kChunkSize));
+  const std::uint64_t held_bytes = is_new ? 0 : store_.find_replica(id)->get_committed_bytes();
+  // A replica whose size fits may take the last bytes, as it could without credits.
+  const bool has_room = compute_unreserved_bytes() >= size ||
+                        byte_count <= compute_credit_room(/*is_overcommitted=*/true);
+  if (!has_room || !make_physical_room(subtract_saturating(byte_count, held_bytes), id)) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "no space for the {} bytes of the rows and the credit of volume {}",
+                      byte_count, format_volume_id(id));
+  }
+  if (is_new) BULKHEAD_RETURN_IF_ERROR(create_unreserved_replica(record));
+  Status status = store_.grow_replica(id, std::max(size, store_.find_replica(id)->size));
+  // The first attempt also fails if caches hold the provisioned space. They are not worth evicting.
+  if (status.ok() && !(can_provision(size) && store_.set_credit(id, credit_bytes, false).ok()))
+    status = store_.set_credit(id, credit_bytes, /*is_overcommitted=*/true);
+  if (!status.ok() && is_new) store_.delete_replica(id);
+  if (status.ok()) promotion_times_.erase(id);
+  return status;
+}
+
 // It starts small, because the pool would evict other shards' standbys to reserve its whole size.
 Status SpaceManager::create_unreserved_replica(const pb::ReplicaRecord& record) {
   const PairId id(record.config().volume_id());
   const std::uint64_t size = record.config().size_bytes();
-  if (compute_unreserved_bytes() < size) {
-    return make_error(StatusCode::kResourceExhausted, "no space to reserve volume {} later",
-                      format_volume_id(id));
-  }
   const std::uint64_t initial_size = std::min(size, get_provisioned_size(size, false));
   BULKHEAD_RETURN_IF_ERROR(allocate(initial_size, Eviction::kCaches, [&] {
     return store_.create_replica(id, initial_size, encode_record(record));

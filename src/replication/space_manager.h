@@ -26,7 +26,15 @@ class SpaceManager {
 
   // The space that cannot be freed by evicting cached copies and standbys.
   [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
-  // What no shard of the disk has reserved.
+  // The same, with the whole sizes of overcommitted replicas. It may exceed the capacity.
+  [[nodiscard]] std::uint64_t compute_reported_bytes() const {
+    return compute_reserved_bytes() + store_.get_overcommitted_bytes();
+  }
+  // The physical space that no eviction frees: the rows and credits of members and candidates.
+  [[nodiscard]] std::uint64_t compute_committed_bytes() const {
+    return store_.get_committed_bytes() - compute_evictable_physical_bytes();
+  }
+  // What no shard of the disk has reserved, in provisioned and in physical space.
   [[nodiscard]] std::uint64_t compute_unreserved_bytes() const;
   // The part of the reserved space that holds no data, and that standbys may use meanwhile.
   [[nodiscard]] std::uint64_t compute_unwritten_bytes() const;
@@ -35,11 +43,29 @@ class SpaceManager {
 
   // Both return whether the store has the free bytes, and evict caches and standbys for them.
   bool make_room(std::uint64_t byte_count, PairId spared_id = PairId());
-  bool make_room_for_write(const Replica& replica, ByteRange range);
+  bool make_room_for_write(const Replica& replica, ByteRange range, bool is_trim);
+  // For a change of a member's block that is no write, and so must leave its credit alone.
+  bool make_room_for_repair(const Replica& replica, ByteRange block);
   // Call before each message for an evictable standby, which must not evict itself or another.
   [[nodiscard]] bool make_room_for_standby();
   // Of a sparse file's file system. Evicts caches and standbys if that is nearly full.
   void set_file_system_free_bytes(std::uint64_t byte_count);
+
+  // From feature level 4, members give up the reservation of their size (docs/space.md).
+  void enable_credits();
+  [[nodiscard]] bool has_credits() const { return has_credits_; }
+  // For Store::create_replica().
+  [[nodiscard]] std::uint64_t get_first_head_limit(std::uint64_t size) const;
+  // Raises a member's credit as far as the disk allows, or lowers it if the request permits that.
+  void adjust_credit(const Replica& replica, const pb::CreditRequest& request);
+  // The physical space that the credits of members may still take, on the whole disk.
+  [[nodiscard]] std::uint64_t compute_credit_room(bool is_overcommitted) const;
+  // What the disk lacks for the credit that it has just refused, or 0.
+  [[nodiscard]] std::uint64_t get_lacking_credit_bytes() const;
+
+  // The logged writes that a member's credit did not cover. That takes a disk that has lost
+  // records.
+  [[nodiscard]] std::uint64_t get_uncredited_write_count() const { return uncredited_write_count_; }
 
   // Copies of unavailable volumes are evicted last.
   void set_volume_available(PairId id, bool is_available);
@@ -85,6 +111,18 @@ class SpaceManager {
   using EvictionRank = std::pair<bool, Eviction>;
 
   Status create_unreserved_replica(const pb::ReplicaRecord& record);
+  Status allocate_thin_candidate(const pb::ReplicaRecord& record, std::uint64_t stored_bytes);
+  [[nodiscard]] std::uint64_t compute_evictable_physical_bytes() const;
+  // The sum of compute_reported_bytes() over the disk's shards.
+  [[nodiscard]] std::uint64_t compute_disk_provisioned_bytes() const;
+  // Both are for the whole disk, as if all caches and standbys were evicted.
+  [[nodiscard]] std::uint64_t compute_unprovisioned_bytes() const;
+  [[nodiscard]] std::uint64_t compute_physical_room() const;
+  // Like make_room(), without provisioned space.
+  bool make_physical_room(std::uint64_t byte_count, PairId spared_id);
+  // Whether the replica's size can be provisioned without leaving snapshots short of space.
+  [[nodiscard]] bool can_provision(std::uint64_t size) const;
+  void end_overcommitments();
   void retry_allocations();
   [[nodiscard]] std::vector<PairId> list_evictable_ids() const;
   [[nodiscard]] std::optional<EvictionRank> rank_victim(const Replica& replica) const;
@@ -109,7 +147,13 @@ class SpaceManager {
   absl::btree_set<PairId> unavailable_ids_;  // Of replicas that are not members.
   // When each of those standbys last asked the pool for its reservation.
   absl::flat_hash_map<PairId, Time> promotion_times_;
+  absl::btree_set<PairId> overcommitted_ids_;
+  bool has_credits_ = false;
+  std::uint64_t uncredited_write_count_ = 0;
+  std::uint64_t lacking_credit_bytes_ = 0;
+  Time credit_refused_at_ = Time::min();
   std::uint64_t file_system_free_bytes_ = UINT64_MAX;
+  Timer overcommitment_timer_{runtime_};
   Timer allocation_timer_{runtime_};
 };
 

@@ -254,7 +254,10 @@ void ControllerSession::save_relay_stopped(bool is_stopped) {
 
 void ControllerSession::save_state() {
   store_.set_node_metadata(state_.SerializeAsString());
-  store_.flush([this, state = state_] { durable_state_ = state; });
+  store_.flush([this, state = state_] {
+    durable_state_ = state;
+    if (get_feature_level() >= FeatureLevel::kLevel4) replicas_.get_space().enable_credits();
+  });
 }
 
 // A copy that began after Register was sent may have ended, and this node may have been replaced

@@ -63,6 +63,21 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
                       to_seconds(now - first_writer_arrival));
 }
 
+void collect_credit_metrics(Node& node, MetricSet& metrics) {
+  const CreditManager& credits = node.get_credits();
+  metrics.add_gauge(
+      "server_committed_bytes",
+      "The physical space that members and unfinished copies store or hold as credit.",
+      node.get_replicas().get_space().compute_committed_bytes());
+  metrics.add_gauge("server_pairs_waiting_for_space",
+                    "Primaries with a write for which a member's disk has no room.",
+                    credits.list_waiting_ids().size());
+  metrics.add_counter("server_credit_requests_total", "Requests to mirrors to change their credit.",
+                      credits.get_request_count());
+  metrics.add_counter("server_awaited_credit_requests_total", "Those for which a write waited.",
+                      credits.get_awaited_request_count());
+}
+
 void collect_request_metrics(const RequestStatistics& statistics, const char* operation,
                              MetricSet& metrics) {
   const MetricSet::Labels labels{{"operation", operation}};
@@ -116,7 +131,8 @@ void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
                     shard.get_store()->get_nominal_capacity());
   metrics.add_gauge("server_provisioned_bytes",
                     "The sum of the sizes of all replicas but cached copies.",
-                    node->get_replicas().get_space().compute_reserved_bytes());
+                    node->get_replicas().get_space().compute_reported_bytes());
+  collect_credit_metrics(*node, metrics);
   collect_replica_metrics(*node, now, metrics);
   collect_request_metrics(node->get_clients().get_read_statistics(), "read", metrics);
   collect_request_metrics(node->get_clients().get_write_statistics(), "write", metrics);

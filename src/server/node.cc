@@ -243,6 +243,7 @@ void Node::update_replica(PairId id) {
   copies_.update_replica(id);
   copy_target_.update_replica(id);
   replicator_.get_space().update_replica(id);
+  replicator_.get_credits().update_replica(id);
   if (Replica* replica = replicas_.find_replica(id))
     sequence_snapshot_records(runtime_, replicator_, *replica);
   snapshots_.update_replica(id);
@@ -272,7 +273,7 @@ void Node::accept_connection(std::unique_ptr<Connection> connection) {
 void Node::handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   mirrored_bytes_ += payload.size();
   if (message.has_write() || message.has_committed_sequence() || message.has_confirm() ||
-      message.has_space_request()) {
+      message.has_space_request() || message.has_credit_request()) {
     replicator_.handle_primary_message(message, std::move(payload));
   } else if (message.has_sync_request() || message.has_unpaired() || message.has_config() ||
              message.has_is_sync_flushing()) {
@@ -284,7 +285,7 @@ void Node::handle_primary_message(NodeId sender, const pb::PeerMessage& message,
 
 void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) {
   if (message.has_durable_sequence() || message.has_confirmed_number() ||
-      message.has_space_grant()) {
+      message.has_space_grant() || message.has_credit_reply()) {
     replicator_.handle_mirror_message(message);
   } else if (message.has_sync_reply() || message.has_unpaired() || message.has_expected_sync_id() ||
              message.has_is_sync_flushing()) {

@@ -73,6 +73,7 @@ class Node {
   void stop_after_disk_failure(Callback on_stopped);
 
   [[nodiscard]] ReplicaTable& get_replicas() { return replicas_; }
+  [[nodiscard]] CreditManager& get_credits() { return replicator_.get_credits(); }
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
   [[nodiscard]] const ClientService& get_clients() const { return clients_; }
   [[nodiscard]] const ActivityReporter& get_activity() const { return activity_; }
@@ -151,8 +152,10 @@ class Node {
                              recovery_links_,
                              io_dispatcher_.get_scheduler(),
                              [this] { return lease_.is_valid(runtime_.get_time()); }};
-  SnapshotReporter snapshot_reporter_{runtime_, store_, replicas_, replicator_.get_space(),
-                                      [this] { controller_.schedule_heartbeat(); }};
+  SnapshotReporter snapshot_reporter_{
+      runtime_, store_, replicas_, replicator_.get_space(), replicator_.get_credits(), [this] {
+        controller_.schedule_heartbeat();
+      }};
   SpaceReporter space_reporter_{runtime_, store_, replicas_, replicator_.get_space()};
   ActivityReporter activity_{runtime_, store_, replicas_};
   ClientService clients_;

@@ -119,7 +119,10 @@ void PlacementSession::send_report(std::uint64_t number) {
   pb::NodeToPlacement message;
   pb::NodeReport& report = *message.mutable_report();
   report.set_number(number);
-  report.set_provisioned_bytes(replicas_.get_space().compute_reserved_bytes());
+  report.set_provisioned_bytes(replicas_.get_space().compute_reported_bytes());
+  if (replicas_.get_space().has_credits())
+    report.set_thin_room_bytes(
+        replicas_.get_space().compute_credit_room(/*is_overcommitted=*/true));
   report.set_unwritten_bytes(replicas_.get_space().compute_unwritten_bytes());
   for (const auto& [id, size] : std::exchange(grown_sizes_, {})) {
     report.add_grown_volume_ids(id);

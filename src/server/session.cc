@@ -209,6 +209,18 @@ void Session::start_admitted_reads(Replica& replica, Time now) {
   }
 }
 
+ByteRange Session::Request::get_next_range() const {
+  const ByteRange rest{range.offset + split_length, range.length - split_length};
+  const bool is_long_trim = kind == pb::IoRequest::WRITE_ZEROS && rest.length > kMaxTrimSize &&
+                            !is_bug_injected("unsplit_trim");
+  return is_long_trim ? ByteRange{rest.offset, kMaxTrimSize - rest.offset % kMaxTrimSize} : rest;
+}
+
+bool Session::has_space_for(Replica& replica, const Request& write) {
+  return context_.replicator.has_space_for_write(replica, write.get_next_range(),
+                                                 write.kind == pb::IoRequest::WRITE_ZEROS);
+}
+
 // A neighbor's write waits for all that precedes it in the log, so a constrained volume's large
 // write enters the log one chunk at a time.
 bool Session::try_sequence_write(Replica& replica, Time now) {
@@ -229,18 +241,16 @@ bool Session::try_sequence_write(Replica& replica, Time now) {
     next.sequence = replica.get_stored().last_sequence;
     context_.replicas.notify_change(pair_id_);  // That may be committed already.
   }
-  if (is_marker || !context_.replicator.get_space().can_write(replica, next.range)) {
+  if (is_marker || !has_space_for(replica, next)) {
     (is_marker ? sequenced_writes_ : pinning_writes_).push_back(std::move(next));
     unsequenced_writes_.pop_front();
     return true;
   }
   const bool is_zeros = next.kind == pb::IoRequest::WRITE_ZEROS;
-  const std::uint64_t piece_size = is_zeros ? kMaxTrimSize : kChunkSize;
-  const std::uint64_t length = next.range.length - next.split_length;
-  const bool is_split = length > piece_size &&
-                        (is_zeros ? !is_bug_injected("unsplit_trim") : flow_->is_constrained(now));
-  const std::uint64_t offset = next.range.offset + next.split_length;
-  const ByteRange range{offset, is_split ? piece_size - offset % piece_size : length};
+  ByteRange range = next.get_next_range();
+  if (!is_zeros && range.length > kChunkSize && flow_->is_constrained(now))
+    range.length = kChunkSize - range.offset % kChunkSize;
+  const bool is_split = range.get_end() < next.range.get_end();
   IoTicket ticket = flow_->try_start(IoKind::kWrite,
                                      next.data.empty() ? next.get_work_size() : range.length, now);
   if (!ticket) return false;
@@ -417,23 +427,23 @@ Status Session::accept_writer_number(Replica& replica, std::uint64_t number) {
 }
 
 void Session::resume_pinning_writes(Replica& replica) {
-  SnapshotSpace& space = context_.replicator.get_space();
+  const std::uint64_t generation = context_.replicator.get_space_generation();
   if (pinning_writes_.empty() ||
-      (std::exchange(space_generation_, space.get_generation()) == space.get_generation() &&
-       replica.is_paired())) {
+      (std::exchange(space_generation_, generation) == generation && replica.is_paired())) {
     return;
   }
   std::deque<Request> resumed_writes;
   for (Request& write : std::exchange(pinning_writes_, {})) {
-    const bool must_wait = replica.is_paired() && !space.can_write(replica, write.range);
+    const bool must_wait = replica.is_paired() && !has_space_for(replica, write);
     if (must_wait || !write.is_suspended) {
       (must_wait ? pinning_writes_ : resumed_writes).push_back(std::move(write));
       continue;
     }
     send_resumption(write);
   }
-  if (space.is_waiting_for_space(pair_id_)) {
-    has_awaited_space_ = true;
+  const bool lacks_credit = context_.replicator.get_credits().is_waiting_for_space(replica);
+  if (lacks_credit || context_.replicator.get_space().is_waiting_for_space(pair_id_)) {
+    space_wait_cause_ = lacks_credit ? pb::WriteStall::DISK_SPACE : pb::WriteStall::SNAPSHOT_SPACE;
     suspend_pinning_writes();
   }
   for (; !resumed_writes.empty(); resumed_writes.pop_back())
@@ -688,7 +698,7 @@ void Session::record_activity(const Request& request, Time now) {
       inherited_wait_since_.value_or(std::max(request.admitted_at, write_acknowledged_at_));
   if (now - started_at >= ActivityReporter::kMinStall) {
     const auto cause = awaited_peer_id_ != 0   ? pb::WriteStall::ONE_COPY
-                       : has_awaited_space_    ? pb::WriteStall::SNAPSHOT_SPACE
+                       : space_wait_cause_     ? *space_wait_cause_
                        : inherited_wait_since_ ? pb::WriteStall::NEW_SESSION
                                                : pb::WriteStall::SLOW_MEMBER;
     context_.activity.record_stall(*totals_, {started_at, now, cause, awaited_peer_id_});
@@ -696,7 +706,7 @@ void Session::record_activity(const Request& request, Time now) {
   write_acknowledged_at_ = now;
   inherited_wait_since_.reset();
   awaited_peer_id_ = NodeId();
-  has_awaited_space_ = false;
+  space_wait_cause_.reset();
 }
 
 pb::ServerMessage Session::make_message(std::uint64_t request_id) const {

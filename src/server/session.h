@@ -110,6 +110,8 @@ class Session {
     [[nodiscard]] std::uint64_t get_transfer_size() const {
       return kind == pb::IoRequest::READ || kind == pb::IoRequest::WRITE ? range.length : 0;
     }
+    // What remains of a write, or the next piece of a long trim.
+    [[nodiscard]] ByteRange get_next_range() const;
     // The transfer that would take as long. Listing or zeroing visits each chunk of the range.
     [[nodiscard]] std::uint64_t get_work_size() const {
       return std::max(get_transfer_size(), std::min(range.length / kChunkSize * kKiB, kMaxIoSize));
@@ -117,6 +119,7 @@ class Session {
   };
 
   void advance_if_current();
+  bool has_space_for(Replica& replica, const Request& write);
   // The part of advance() that a new request or a finished read can affect.
   void start_requests(Replica& replica, Time now);
   [[nodiscard]] std::optional<Time> find_oldest_arrival(const Replica& replica) const;
@@ -198,7 +201,7 @@ class Session {
   std::shared_ptr<ActivityReporter::Totals> totals_;
   Time write_acknowledged_at_ = Time::min();
   // These last until a write is acknowledged.
-  bool has_awaited_space_ = false;
+  std::optional<pb::WriteStall::Cause> space_wait_cause_;
   std::optional<Time> inherited_wait_since_;
   NodeId awaited_peer_id_;  // It was out of sync while a request waited.
   RoleProver prover_;

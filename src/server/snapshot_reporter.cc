@@ -83,8 +83,11 @@ void SnapshotReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
 }
 
 void SnapshotReporter::add_usages(pb::Heartbeat& heartbeat) {
+  const absl::btree_set<PairId> waiting_ids = credits_.list_waiting_ids();
+  for (const PairId id : waiting_ids) sent_usages_.try_emplace(id);
   for (auto& [id, usage] : sent_usages_) {
     pb::SnapshotUsage current;
+    current.set_is_waiting_for_credit(waiting_ids.contains(id));
     if (reports_.contains(id) && replicas_.find_replica(id) != nullptr) {
       const SnapshotSizes sizes = store_.compute_snapshot_sizes(id);
       current.set_pinned_bytes(sizes.copy_pinned_bytes);
@@ -99,7 +102,9 @@ void SnapshotReporter::add_usages(pb::Heartbeat& heartbeat) {
     current.set_volume_id(id);
     *heartbeat.add_snapshot_usages() = std::move(current);
   }
-  std::erase_if(sent_usages_, [&](const auto& entry) { return !reports_.contains(entry.first); });
+  std::erase_if(sent_usages_, [&](const auto& entry) {
+    return !reports_.contains(entry.first) && !waiting_ids.contains(entry.first);
+  });
 }
 
 }  // namespace bulkhead

@@ -3,20 +3,24 @@
 #include <map>
 
 #include "protocol/membership.pb.h"
+#include "replication/credit_manager.h"
 #include "replication/replica_table.h"
 #include "replication/snapshot_space.h"
 
 namespace bulkhead {
 
-// Tells the controller, in heartbeats, which snapshots and origins the node holds.
+// Tells the controller, in heartbeats, which snapshots and origins the node holds, and which
+// writes wait for space.
 class SnapshotReporter {
  public:
   SnapshotReporter(Runtime& runtime, Store& store, ReplicaTable& replicas,
-                   const SnapshotSpace& space, Callback request_heartbeat)
+                   const SnapshotSpace& space, const CreditManager& credits,
+                   Callback request_heartbeat)
       : runtime_(runtime),
         store_(store),
         replicas_(replicas),
         space_(space),
+        credits_(credits),
         request_heartbeat_(std::move(request_heartbeat)) {}
 
   void update_replica(PairId id);
@@ -32,6 +36,7 @@ class SnapshotReporter {
   Store& store_;
   ReplicaTable& replicas_;
   const SnapshotSpace& space_;
+  const CreditManager& credits_;
   Callback request_heartbeat_;
   std::map<PairId, pb::SnapshotReport> reports_;
   std::map<PairId, pb::SnapshotReport> unsent_reports_;  // They are durable.

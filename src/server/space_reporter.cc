@@ -27,7 +27,8 @@ void SpaceReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
     if (!replica.is_member()) continue;
     const StoredReplica& stored = replica.get_stored();
     const std::uint64_t size = get_provisioned_size(stored.size, stored.is_reserved);
-    const std::uint64_t releasable_bytes = store_.compute_releasable_bytes({&id, 1});
+    const std::uint64_t releasable_bytes =
+        store_.compute_releasable_bytes({&id, 1}) + stored.get_overcommitted_bytes();
     member_bytes += size;
     if (releasable_bytes != size)
       extra_bytes[id] = static_cast<std::int64_t>(releasable_bytes - size);
@@ -37,7 +38,7 @@ void SpaceReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
   }
   pb::SpaceReport& report = *heartbeat.mutable_space();
   report.set_unrecorded_bytes(
-      std::max(replicas_.get_space().compute_reserved_bytes(), member_bytes) - member_bytes);
+      std::max(replicas_.get_space().compute_reported_bytes(), member_bytes) - member_bytes);
   report.set_shared_purgeable_bytes(
       std::max(store_.compute_releasable_bytes(deleted_ids), separate_bytes) - separate_bytes);
   report.set_lacking_bytes(space_.compute_lacking_bytes());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <deque>
@@ -89,17 +91,39 @@ constexpr std::uint64_t get_provisioned_size(std::uint64_t replica_size, bool is
   return round_up(is_reserved ? replica_size : std::min(replica_size, 4 * kChunkSize), kChunkSize);
 }
 
+// A replica's part of the two accounts of space (docs/space.md).
+struct Reservation {
+  [[nodiscard]] std::uint64_t get_provisioned_bytes() const {
+    return get_provisioned_size(size, is_reserved && !is_overcommitted);
+  }
+  // What provisioning an overcommitted replica would add to that.
+  [[nodiscard]] std::uint64_t get_overcommitted_bytes() const {
+    return get_provisioned_size(size, is_reserved) - get_provisioned_bytes();
+  }
+  // The physical space that the store keeps for the head.
+  [[nodiscard]] std::uint64_t get_committed_bytes() const {
+    if (head_limit == 0) return get_provisioned_size(size, is_reserved);
+    return std::clamp(head_limit, get_provisioned_size(size, false), round_up(size, kChunkSize));
+  }
+
+  bool operator==(const Reservation&) const = default;
+
+  std::uint64_t size = 0;
+  bool is_reserved = true;        // See Store::set_replica_reserved().
+  bool is_retained = false;       // See Store::retain_image().
+  bool is_overcommitted = false;  // It is reserved, but its size is not provisioned.
+  // Of a thin replica: the bytes of its head's rows, plus its credit. Otherwise 0.
+  std::uint64_t head_limit = 0;
+};
+
 struct UncommittedWrite {
   Sequence sequence;
   ByteRange range;
 };
 
 // What the store keeps about a replica besides its blocks. All of it survives a restart.
-struct StoredReplica {
-  std::uint64_t size = 0;
-  bool is_reserved = true;   // See Store::set_replica_reserved().
-  bool is_retained = false;  // See Store::retain_image().
-  std::string metadata;      // Opaque to the store.
+struct StoredReplica : Reservation {
+  std::string metadata;  // Opaque to the store.
   Sequence last_sequence;
   Sequence committed_sequence;
   // One entry for each sequence number in (committed_sequence, last_sequence], in order.
@@ -180,14 +204,17 @@ class SpacePool;
 struct EvictableSpace {
   std::uint64_t byte_count = 0;       // See Store::compute_releasable_bytes().
   std::optional<std::uint32_t> rank;  // Of the next victim. The disk evicts the lowest first.
+  std::uint64_t committed_bytes = byte_count;  // The same in physical space.
 };
 
 // What a shard knows of its disk ("Accounting" in docs/disks.md). Up to 50 ms old.
 struct DiskSpace {
   std::uint64_t capacity_bytes = 0;
-  std::uint64_t other_reserved_bytes = 0;  // All three are sums over the other shards.
+  std::uint64_t other_reserved_bytes = 0;  // All of these are sums over the other shards.
   std::uint64_t other_set_aside_bytes = 0;
-  std::uint64_t other_granted_bytes = 0;  // Free, and kept for a request.
+  std::uint64_t other_granted_bytes = 0;    // Free, and kept for a request.
+  std::uint64_t other_committed_bytes = 0;  // Physical space that no eviction frees.
+  std::uint64_t other_overcommitted_bytes = 0;
 };
 
 // What one attempt of a volume's operation needs on one shard.
@@ -252,7 +279,8 @@ class Store {
   virtual ~Store() = default;
 
   [[nodiscard]] virtual NodeId get_node_id() const = 0;
-  // In a pool, it changes between turns of the event loop, and grows in calls that need space.
+  // The provisioned, pinned and free bytes. With a pool or thin replicas, it changes between turns
+  // of the event loop, and in calls that need space.
   [[nodiscard]] virtual std::uint64_t get_capacity() const = 0;
   // Constant: the capacity, or an equal part of the pool's.
   [[nodiscard]] virtual std::uint64_t get_nominal_capacity() const = 0;
@@ -268,6 +296,7 @@ class Store {
   [[nodiscard]] virtual bool is_awaiting_space() const = 0;
   // The pool keeps this many bytes free on this shard, unless a request needs them.
   virtual void set_aside_bytes(std::uint64_t byte_count) = 0;
+  [[nodiscard]] virtual std::uint64_t get_set_aside_bytes() const = 0;
   // For a moment, the pool evicts replicas of rank 0, and no others, while the disk has fewer
   // than `byte_count` bytes free.
   virtual void request_cache_eviction(std::uint64_t byte_count) = 0;
@@ -277,14 +306,23 @@ class Store {
   virtual std::uint64_t publish_demand(VolumeId id, SpaceDemand demand) = 0;
   [[nodiscard]] virtual DiskSpace get_disk_space() const = 0;
   virtual void set_pool_handlers(PoolHandlers handlers) = 0;
-  // The sum of get_provisioned_size() over the replicas.
+  // The sum of Reservation::get_provisioned_bytes() over the replicas.
   [[nodiscard]] virtual std::uint64_t get_provisioned_bytes() const = 0;
   // What snapshots and the origins of clones hold besides that. The two never exceed the capacity.
   // It falls in the background after a deletion or a revert. Constant time.
   [[nodiscard]] virtual std::uint64_t get_pinned_bytes() const = 0;
+  // What is free both in provisioned and in physical space.
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     return get_capacity() - get_provisioned_bytes() - get_pinned_bytes();
   }
+  // The sum of Reservation::get_overcommitted_bytes().
+  [[nodiscard]] virtual std::uint64_t get_overcommitted_bytes() const = 0;
+  // The physical space in use: the pinned bytes, and each Reservation::get_committed_bytes().
+  [[nodiscard]] virtual std::uint64_t get_committed_bytes() const = 0;
+  // The rest of the physical space, from which credits come.
+  [[nodiscard]] virtual std::uint64_t get_physical_free_bytes() const = 0;
+  // Like request_free_bytes(), for get_physical_free_bytes().
+  virtual bool request_physical_bytes(std::uint64_t byte_count) = 0;
   // A lower bound on what deleting all of `ids` would add to get_free_bytes(). It leaves out what
   // the clones that remain would pin.
   [[nodiscard]] virtual std::uint64_t compute_releasable_bytes(
@@ -311,13 +349,34 @@ class Store {
   [[nodiscard]] virtual const StoredReplica* find_replica(PairId id) const = 0;
   // Both fail with kResourceExhausted if they need more than get_free_bytes(), or with
   // kUnavailable while the pool provides the rest.
-  virtual Status create_replica(PairId id, std::uint64_t size, std::string metadata) = 0;
+  // With a `head_limit` other than 0, the replica starts thin.
+  virtual Status create_replica(PairId id, std::uint64_t size, std::string metadata,
+                                std::uint64_t head_limit) = 0;
+  Status create_replica(PairId id, std::uint64_t size, std::string metadata) {
+    return create_replica(id, size, std::move(metadata), /*head_limit=*/0);
+  }
   virtual Status grow_replica(PairId id, std::uint64_t size) = 0;
   // An unreserved replica lies in space that others have provisioned but not written. It can have
   // no snapshots (kFailedPrecondition), except that one with snapshots and a head that is never
   // written can give up its reservation. That one is not evicted. Reserving its size again fails
   // like grow_replica().
   virtual Status set_replica_reserved(PairId id, bool is_reserved) = 0;
+  // Reserves physical space for the head's rows and `credit_bytes` more, which makes the replica
+  // thin unless that covers its size. Fails like grow_replica(). An overcommitted replica needs no
+  // provisioned space, and set_replica_reserved() ends that state.
+  virtual Status set_credit(PairId id, std::uint64_t credit_bytes, bool is_overcommitted) = 0;
+  // What the head of a thin replica can allocate without further space. No value if it is not thin.
+  [[nodiscard]] virtual std::optional<std::uint64_t> get_credit(PairId id) const = 0;
+  // kChunkSize times the number of chunks in which the head has a row. Constant time.
+  [[nodiscard]] virtual std::uint64_t get_head_row_bytes(PairId id) const = 0;
+  // Calls `function(chunk_index)` for the chunks of `range` in which the head has a row, so that a
+  // write needs no credit. Only a revert or a copy takes a row away.
+  virtual void visit_head_rows(PairId id, ByteRange range,
+                               absl::FunctionRef<void(std::uint64_t)> function) const = 0;
+  // An upper bound on the physical space that a write, trim or install of `range` takes beyond the
+  // credit and compute_newly_pinned_bytes(). The reservation then grows by itself.
+  [[nodiscard]] virtual std::uint64_t compute_uncredited_bytes(PairId id, ByteRange range,
+                                                               bool is_trim) const = 0;
   // While there are unreserved replicas, a write, trim or install that may need more than
   // get_unused_bytes() first calls `evict_replica`, repeatedly. That must delete some other
   // replica, so no mutation waits or fails because of them.
@@ -334,7 +393,8 @@ class Store {
 
   // Both append the write with the sequence number last_sequence + 1. `data` is at most
   // kMaxIoSize; write_zeros takes any length and frees the chunks that it covers. Like the
-  // installs below, they require that compute_newly_pinned_bytes() is at most get_free_bytes().
+  // installs below, they require that compute_newly_pinned_bytes() and compute_uncredited_bytes()
+  // together are at most get_physical_free_bytes().
   virtual void write(PairId id, std::uint64_t offset, Buffer data,
                      std::vector<std::uint64_t> bad_blocks) = 0;
   virtual void write_zeros(PairId id, ByteRange range) = 0;
@@ -386,8 +446,11 @@ class Store {
   // Like create_replica(), with the content of `origin`, which is no head and at most `size` long.
   // That content counts as one committed write with the sequence number 1. The origin stays pinned,
   // once for all its clones, until the last of them is deleted.
-  virtual Status clone_replica(ImageId origin, PairId id, std::uint64_t size,
-                               std::string metadata) = 0;
+  virtual Status clone_replica(ImageId origin, PairId id, std::uint64_t size, std::string metadata,
+                               std::uint64_t head_limit) = 0;
+  Status clone_replica(ImageId origin, PairId id, std::uint64_t size, std::string metadata) {
+    return clone_replica(origin, id, size, std::move(metadata), /*head_limit=*/0);
+  }
   // Creates the read-only replica `id` with the content and the versions of `source`, whose replica
   // must be reserved. Of a head, it also has the sequence numbers, the uncommitted writes and the
   // marks. It is unreserved but never evicted: what `source` no longer shares with it is pinned, as

@@ -1,12 +1,17 @@
 """Small volumes move away so that a large one can be re-mirrored."""
 
-from harness import KIB, MIB, connect_nbd, generate_data, write_range
+from harness import KIB, MIB, connect_nbd, generate_data, wait_until, write_range
 from harness.placement import disable_optional_copies, limit_placement
 
 
 def check_write_after_failure(cluster):
+    """Fills all volumes first, so that no disk has room even for the large one's data."""
+    for volume in cluster.cli.run("volume", "list")["volumes"]:
+        write_range(connect_nbd(cluster.attach_volume(volume["name"])),
+                    generate_data(volume["size_bytes"]))
+    wait_until(lambda: cluster.get_volume("large")["used_bytes"]
+               == cluster.get_volume("large")["size_bytes"], "the data is reported")
     handle = connect_nbd(cluster.attach_volume("large"))
-    write_range(handle, generate_data(4 * KIB))
     cluster.kill_processes("a-server-1")
     write_range(handle, generate_data(4 * KIB, 1), timeout_seconds=45)
     assert handle.pread(4 * KIB, 0) == generate_data(4 * KIB, 1)

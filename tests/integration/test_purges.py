@@ -511,13 +511,13 @@ def test_remirror_that_is_making_room_purges_deleted_volumes(start_cluster):
     handle = connect_nbd(cluster.attach_volume("db"))
     write_range(handle, generate_data(4 * KIB))
     time.sleep(REPORT_SECONDS)
-    cluster.kill_processes(cluster.get_volume("db")["mirror"])
-    cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(4 * KIB)), 0)
+    mirror = cluster.get_volume("db")["mirror"]
+    cluster.kill_processes(mirror)  # A waiting writer would get a disk without room for the size.
     wait_until(lambda: "making_room" in str(cluster.cli.run("volume", "explain", "db")),
                "placement clears a server", 60)
     for name in names:
         cluster.cli.run("volume", "delete", name)
-    assert poll_command(handle, cookie, 10)
+    cluster.wait_for_health("db", excluded_server=mirror, timeout_seconds=10)
 
 
 def test_server_list_includes_what_snapshots_pin(start_cluster):

@@ -16,7 +16,7 @@ void SnapshotUsageTable::apply_heartbeat(NodeId node_id, const pb::Heartbeat& he
   for (const pb::SnapshotUsage& usage : heartbeat.snapshot_usages()) {
     const VolumeId id(usage.volume_id());
     if (usage.held_bytes() == 0 && usage.unshared_bytes() == 0 && usage.pinned_bytes() == 0 &&
-        !usage.is_waiting_for_space()) {
+        !usage.is_waiting_for_space() && !usage.is_waiting_for_credit()) {
       usages_.erase({node_id, id});
     } else {
       usages_[{node_id, id}] = usage;
@@ -49,8 +49,9 @@ pb::SnapshotUsage SnapshotUsageTable::get_pair_usage(const pb::VolumeRecord& pai
     total.set_held_bytes(std::max(total.held_bytes(), usage.held_bytes()));
     // A member that has yet to fetch the snapshots shares nothing with them.
     if (usage.held_bytes() == total.held_bytes()) total.set_unshared_bytes(usage.unshared_bytes());
-    if (node_id == pair.primary_node_id())
-      total.set_is_waiting_for_space(usage.is_waiting_for_space());
+    if (node_id != pair.primary_node_id()) continue;
+    total.set_is_waiting_for_space(usage.is_waiting_for_space());
+    total.set_is_waiting_for_credit(usage.is_waiting_for_credit());
   }
   return total;
 }

@@ -28,6 +28,7 @@ pb::Event::Cause diagnose_member(const ZoneState& zone, const pb::VolumeRecord& 
 pb::Event::Cause to_event_cause(pb::WriteStall::Cause cause) {
   if (cause == pb::WriteStall::ONE_COPY) return pb::Event::OUT_OF_SYNC;
   if (cause == pb::WriteStall::SNAPSHOT_SPACE) return pb::Event::SNAPSHOT_SPACE;
+  if (cause == pb::WriteStall::DISK_SPACE) return pb::Event::DISK_SPACE;
   return cause == pb::WriteStall::NEW_SESSION ? pb::Event::NEW_SESSION : pb::Event::SLOW_MEMBER;
 }
 
@@ -78,9 +79,10 @@ void record_client_wait(ZoneState& zone, const pb::VolumeRecord& pair,
     event = make_replacement_event(zone, pb::Event::WAIT, pair, primary_id,
                                    NodeId(pair.mirror_node_id()));
     if (event.cause() == pb::Event::PLANNED) {
-      event.set_cause(zone.snapshot_usages.get_pair_usage(pair).is_waiting_for_space()
-                          ? pb::Event::SNAPSHOT_SPACE
-                          : pb::Event::SLOW_MEMBER);
+      const pb::SnapshotUsage usage = zone.snapshot_usages.get_pair_usage(pair);
+      event.set_cause(pb::Event::SLOW_MEMBER);
+      if (usage.is_waiting_for_space()) event.set_cause(pb::Event::SNAPSHOT_SPACE);
+      if (usage.is_waiting_for_credit()) event.set_cause(pb::Event::DISK_SPACE);
     }
   }
   event.set_duration_ms(report.wait_ms());

@@ -118,6 +118,8 @@ void describe_snapshot_usage(const ZoneState& zone, const pb::VolumeRecord& reco
   volume.set_snapshot_bytes(usage.held_bytes());
   volume.set_is_waiting_for_snapshot_space(usage.is_waiting_for_space() &&
                                            volume.health() == pb::Volume::HEALTHY);
+  volume.set_is_waiting_for_disk_space(usage.is_waiting_for_credit() &&
+                                       volume.health() == pb::Volume::HEALTHY);
 }
 
 // A volume is healthy only if its client makes progress.
@@ -142,6 +144,8 @@ void describe_stall(const ZoneState& zone, const pb::VolumeRecord& record, pb::V
                     record.attachment().peer().host(), record.attached_host(),
                     describe_wait_cause(stall->cause)));
   }
+  if (volume.is_waiting_for_disk_space())
+    return volume.set_health_reason("a write waits for space on a member's full disk");
   if (volume.is_waiting_for_snapshot_space())
     return volume.set_health_reason("a write waits for space to keep the data of a snapshot");
   volume.set_health_reason(fmt::format("both servers are up and in sync, but host {} {} primary {}",
@@ -200,6 +204,7 @@ void merge_segment(const pb::Volume& segment, int index, pb::Volume& volume) {
   volume.set_is_relayed(volume.is_relayed() || segment.is_relayed());
   volume.set_snapshot_bytes(volume.snapshot_bytes() + segment.snapshot_bytes());
   if (segment.is_waiting_for_snapshot_space()) volume.set_is_waiting_for_snapshot_space(true);
+  if (segment.is_waiting_for_disk_space()) volume.set_is_waiting_for_disk_space(true);
   volume.set_bad_block_count(volume.bad_block_count() + segment.bad_block_count());
   volume.set_client_wait_seconds(
       std::max(volume.client_wait_seconds(), segment.client_wait_seconds()));

@@ -105,6 +105,20 @@ std::uint64_t SpacePool::change_quota(std::size_t index, std::uint64_t quota,
   return member.quota;
 }
 
+SpacePool::ProvisionedUsage SpacePool::publish_provisioned_usage(std::size_t index,
+                                                                 ProvisionedUsage usage) {
+  const std::scoped_lock lock(mutex_);
+  members_[index].provisioned = {};
+  ProvisionedUsage others;
+  for (const Member& member : members_) {
+    others.reserved_bytes += member.provisioned.reserved_bytes;
+    others.claimed_bytes += member.provisioned.claimed_bytes;
+    others.overcommitted_bytes += member.provisioned.overcommitted_bytes;
+  }
+  members_[index].provisioned = usage;
+  return others;
+}
+
 std::uint64_t SpacePool::publish_demand(std::size_t index, VolumeId id, SpaceDemand demand) {
   const std::scoped_lock lock(mutex_);
   Member& caller = members_[index];

@@ -19,7 +19,7 @@ class SpacePool {
  public:
   // In rows.
   struct Usage {
-    std::uint64_t committed_count = 0;       // Provisioned, pinned or stored by standbys.
+    std::uint64_t committed_count = 0;       // Reserved, pinned or stored by standbys.
     std::uint64_t evictable_count = 0;       // Of those.
     std::uint64_t requested_count = 0;       // What it wants to commit besides those.
     std::uint64_t set_aside_count = 0;       // Likewise, but it yields to every request.
@@ -36,6 +36,13 @@ class SpacePool {
     std::uint64_t other_granted_count = 0;  // Requested, and within their quotas.
   };
 
+  // Provisioned space needs no extents, so it has no quotas. In bytes.
+  struct ProvisionedUsage {
+    std::uint64_t reserved_bytes = 0;  // Provisioned or pinned, and not evictable.
+    std::uint64_t claimed_bytes = 0;   // What a request or an allocation is about to add.
+    std::uint64_t overcommitted_bytes = 0;
+  };
+
   explicit SpacePool(std::size_t shard_count) : shard_count_(shard_count) {}
 
   // Takes the used `extents` of a recovered shard, and marks all others as used in them. Returns
@@ -49,6 +56,8 @@ class SpacePool {
   // Moves the shard's quota towards `quota`, and free extents with it. Returns the new quota.
   std::uint64_t change_quota(std::size_t index, std::uint64_t quota,
                              storage::ExtentAllocator& extents);
+  // Returns the sum of what the other shards have published.
+  ProvisionedUsage publish_provisioned_usage(std::size_t index, ProvisionedUsage usage);
   // See Store::publish_demand().
   std::uint64_t publish_demand(std::size_t index, VolumeId id, SpaceDemand demand);
 
@@ -61,6 +70,7 @@ class SpacePool {
     std::uint64_t quota = 0;
     std::uint64_t extent_count = 0;
     Usage usage;
+    ProvisionedUsage provisioned = {};
     std::map<VolumeId, SpaceDemand> demands = {};
   };
 

@@ -12,9 +12,35 @@ namespace bulkhead::storage {
 namespace {
 
 constexpr std::size_t kMaxScrubStateSize = 256;
-// In a manifest, added to a replica's size.
+// A manifest has one word for a Reservation: these flags, and the size. A thin replica has its
+// size in blocks and its head limit in chunks instead.
 constexpr std::uint64_t kUnreservedFlag = 1;
 constexpr std::uint64_t kRetainedFlag = 2;
+constexpr std::uint64_t kOvercommittedFlag = 4;
+constexpr std::uint64_t kThinFlag = 8;
+constexpr unsigned kFlagBitCount = 4;
+constexpr unsigned kHeadLimitShift = kFlagBitCount + std::bit_width(kMaxVolumeSize / kBlockSize);
+static_assert(kHeadLimitShift + std::bit_width(kMaxVolumeSize / kChunkSize) <= 64);
+
+std::uint64_t encode_reservation(const Reservation& reservation) {
+  const std::uint64_t flags = (reservation.is_reserved ? 0 : kUnreservedFlag) |
+                              (reservation.is_retained ? kRetainedFlag : 0) |
+                              (reservation.is_overcommitted ? kOvercommittedFlag : 0);
+  if (reservation.head_limit == 0) return reservation.size | flags;
+  return reservation.head_limit / kChunkSize << kHeadLimitShift |
+         reservation.size / kBlockSize << kFlagBitCount | kThinFlag | flags;
+}
+
+Reservation decode_reservation(std::uint64_t word) {
+  Reservation reservation{.size = word >> kFlagBitCount << kFlagBitCount,
+                          .is_reserved = (word & kUnreservedFlag) == 0,
+                          .is_retained = (word & kRetainedFlag) != 0,
+                          .is_overcommitted = (word & kOvercommittedFlag) != 0};
+  if ((word & kThinFlag) == 0) return reservation;
+  reservation.size = (word % (std::uint64_t{1} << kHeadLimitShift) >> kFlagBitCount) * kBlockSize;
+  reservation.head_limit = (word >> kHeadLimitShift) * kChunkSize;
+  return reservation;
+}
 
 void append_write(StoredReplica& replica, ByteRange range) {
   replica.uncommitted_writes.push_back({++replica.last_sequence, range});
@@ -71,12 +97,6 @@ bool is_staged_origin(const Lineage& lineage) {
     return entry.first == kHeadSlot ? image.counts.row_chunk_count == 0
                                     : image.snapshot.sequence == 0;
   });
-}
-
-ChunkRange find_chunks(ByteRange range) {
-  if (range.length == 0) return {};
-  return {static_cast<std::uint32_t>(range.offset / kChunkSize),
-          static_cast<std::uint32_t>(round_up(range.get_end(), kChunkSize) / kChunkSize)};
 }
 
 // The bytes that the record changes in its image.
@@ -145,6 +165,21 @@ std::uint64_t Catalog::compute_newly_pinned_bytes(ImageId id, ByteRange range) c
   return image.lineage->count_newly_pinned_rows(image.slot, find_chunks(range)) * kChunkSize;
 }
 
+std::uint64_t Catalog::compute_uncredited_bytes(PairId id, ByteRange range, bool is_trim) const {
+  const CatalogEntry& replica = get_replica(id);
+  // A trim creates a row of the head only to hide the origin's.
+  if (replica.stored.head_limit == 0 ||
+      (is_trim && replica.lineage->get_origin().lineage == nullptr)) {
+    return 0;
+  }
+  const std::uint64_t credit_bytes = replica.stored.head_limit - replica.get_head_row_bytes();
+  const ChunkRange chunks = find_chunks(range);
+  std::uint64_t byte_count = (chunks.end - chunks.first) * kChunkSize;
+  if (byte_count <= credit_bytes) return 0;
+  replica.lineage->visit_head_rows(chunks, [&](std::uint64_t) { byte_count -= kChunkSize; });
+  return byte_count - std::min(byte_count, credit_bytes);
+}
+
 std::uint64_t Catalog::compute_revert_pinned_bytes(ImageId id) const {
   const ImageView image = get_image(id);
   return image.lineage->count_revert_pinned_rows(image.slot) * kChunkSize;
@@ -194,12 +229,18 @@ Status Catalog::validate_record(const Record& record) const {
                       record.pair_id);
   }
   switch (record.type) {
-    case RecordType::kGrowReplica:
-      if (record.sequence != 0 && replica->lineage->get_images().size() > 1 &&
+    case RecordType::kGrowReplica: {
+      const Reservation next = read_reservation(record);
+      if (!next.is_reserved && replica->lineage->get_images().size() > 1 &&
           !is_staged_origin(*replica->lineage)) {
         return make_unreserved_error(record.pair_id);
       }
-      return validate_size(stored, record.range.length, record.sequence == 0);
+      if (next.head_limit != 0 && next.head_limit < replica->get_head_row_bytes()) {
+        return make_error(StatusCode::kInvalidArgument, "head_limit={} is below the {} in use",
+                          next.head_limit, replica->get_head_row_bytes());
+      }
+      return validate_reservation(stored, next);
+    }
     case RecordType::kShrinkReplica:
       if (record.range.length % kChunkSize == 0 && record.range.length < stored.size &&
           record.range.length >= replica->get_used_size()) {
@@ -228,7 +269,8 @@ Status Catalog::validate_creation(const Record& record) const {
     return make_error(StatusCode::kAlreadyExists, "volume {} already has a replica",
                       format_volume_id(record.pair_id));
   }
-  if (record.type == RecordType::kCreateReplica) return validate_size({}, record.range.length);
+  const Reservation reservation = read_reservation(record);
+  if (record.type == RecordType::kCreateReplica) return validate_reservation({}, reservation);
   const ImageId origin_id(PairId(std::uint64_t{record.sequence}), record.snapshot_id);
   const ImageView origin = find_image(origin_id);
   if (record.type == RecordType::kRetainImage) {
@@ -250,7 +292,7 @@ Status Catalog::validate_creation(const Record& record) const {
     return make_error(StatusCode::kInvalidArgument, "size {} is below the snapshot's {}",
                       record.range.length, size);
   }
-  return validate_size({}, record.range.length);
+  return validate_reservation({}, reservation);
 }
 
 Status Catalog::validate_image_record(const Record& record) const {
@@ -285,14 +327,25 @@ Status Catalog::validate_image_record(const Record& record) const {
         return make_error(StatusCode::kFailedPrecondition, "snapshot {} has clones",
                           id.snapshot_id);
       }
-      return validate_space(compute_newly_pinned_bytes(id, get_changed_range(record)), 0);
+      return validate_block_space(record);
     default:
       if (image.slot != kHeadSlot) return make_image_error(id);
       if (record.type != RecordType::kWrite && record.type != RecordType::kWriteZeros) return {};
-      // Counting takes a search, which a store with room for the worst case can skip.
-      if (record.range.length + 2 * kChunkSize <= get_free_bytes()) return {};
-      return validate_space(compute_newly_pinned_bytes(id, record.range), 0);
+      return validate_block_space(record);
   }
+}
+
+Status Catalog::validate_block_space(const Record& record) const {
+  const ByteRange range = get_changed_range(record);
+  // Counting takes a search, which a store with room for the worst case can skip.
+  if (range.length + 2 * kChunkSize <= get_physical_free_bytes()) return {};
+  std::uint64_t byte_count =
+      compute_newly_pinned_bytes({record.pair_id, record.snapshot_id}, range);
+  if (record.snapshot_id == 0) {
+    byte_count +=
+        compute_uncredited_bytes(record.pair_id, range, record.type == RecordType::kWriteZeros);
+  }
+  return validate_space(byte_count, 0);
 }
 
 Status Catalog::validate_new_snapshot(PairId id, const StoredSnapshot& snapshot) const {
@@ -329,27 +382,30 @@ Status Catalog::validate_lineage_record(const Record& record) const {
                     record.pair_id, record.range.offset);
 }
 
-Status Catalog::validate_size(const StoredReplica& replica, std::uint64_t new_size,
-                              bool is_reserved) const {
-  const std::uint64_t old_size = replica.size;
+Status Catalog::validate_reservation(const Reservation& current, const Reservation& next) const {
+  const std::uint64_t old_size = current.size;
+  const std::uint64_t new_size = next.size;
   if (new_size < old_size || new_size > kMaxVolumeSize || new_size % kBlockSize != 0) {
     return make_error(StatusCode::kInvalidArgument,
                       "size {} is not a multiple of {} between {} and {}", new_size, kBlockSize,
                       old_size, kMaxVolumeSize);
   }
-  const std::uint64_t old_bytes = get_provisioned_size(old_size, replica.is_reserved);
-  return validate_space(
-      std::max(get_provisioned_size(new_size, is_reserved), old_bytes) - old_bytes,
-      Geometry::compute_replica_entry_size(new_size) -
-          Geometry::compute_replica_entry_size(old_size));
+  if (next.head_limit % kChunkSize != 0 || (next.head_limit != 0 && !next.is_reserved)) {
+    return make_error(StatusCode::kInvalidArgument, "head_limit={} is invalid with is_reserved={}",
+                      next.head_limit, next.is_reserved);
+  }
+  const std::uint64_t old_bytes = current.get_committed_bytes();
+  return validate_space(std::max(next.get_committed_bytes(), old_bytes) - old_bytes,
+                        Geometry::compute_replica_entry_size(new_size) -
+                            Geometry::compute_replica_entry_size(old_size));
 }
 
 // Without snapshots, the entries of the replicas that the capacity admits always fit.
 Status Catalog::validate_space(std::uint64_t size, std::uint64_t entry_size) const {
-  if (size > get_free_bytes()) {
+  if (size > get_physical_free_bytes()) {
     return make_error(StatusCode::kResourceExhausted,
                       "the replica needs {} more bytes, and {} of the capacity of {} are free",
-                      size, get_free_bytes(), capacity_);
+                      size, get_physical_free_bytes(), capacity_);
   }
   const std::uint64_t snapshot_count = lineages_.get_snapshot_count();
   if (entry_size == 0 || snapshot_count == 0 ||
@@ -389,9 +445,9 @@ void Catalog::apply_record(Record record) {
       stored.metadata = std::move(record.metadata);
       return;
     case RecordType::kGrowReplica:
-      return resize_replica(record.pair_id, stored, record.range.length, record.sequence == 0);
+      return set_reservation(record.pair_id, stored, read_reservation(record));
     case RecordType::kShrinkReplica:
-      return resize_replica(record.pair_id, stored, record.range.length, stored.is_reserved);
+      return resize_replica(record.pair_id, stored, record.range.length);
     case RecordType::kDeleteReplica:
     case RecordType::kUnlinkReplica:
       return delete_replica(record);
@@ -400,9 +456,17 @@ void Catalog::apply_record(Record record) {
     case RecordType::kMarkBadBlocks:
       return mark_bad_blocks(replica, record);
     default:
-      return lineages_.change_lineage(*replica.lineage,
-                                      [&] { apply_image_record(replica, record); });
+      lineages_.change_lineage(*replica.lineage, [&] { apply_image_record(replica, record); });
+      return cover_head_rows(record.pair_id, replica);
   }
+}
+
+void Catalog::cover_head_rows(PairId id, CatalogEntry& replica) {
+  if (replica.stored.head_limit == 0 || replica.get_head_row_bytes() <= replica.stored.head_limit)
+    return;
+  Reservation next = replica.stored;
+  next.head_limit = replica.get_head_row_bytes();
+  set_reservation(id, replica.stored, next);
 }
 
 void Catalog::create_replica(Record record) {
@@ -412,7 +476,7 @@ void Catalog::create_replica(Record record) {
           : ImageView();
   CatalogEntry& replica = replicas_[record.pair_id];
   replica.lineage = &lineages_.create_lineage(origin);
-  resize_replica(record.pair_id, replica.stored, record.range.length);
+  set_reservation(record.pair_id, replica.stored, read_reservation(record));
   replica.stored.metadata = std::move(record.metadata);
   if (origin.lineage == nullptr) return;
   replica.stored.last_sequence = replica.stored.committed_sequence = kOriginVersion;
@@ -435,20 +499,19 @@ void Catalog::retain_image(Record record) {
   lineages_.delete_image(origin);
   if (source_slot == kHeadSlot) {
     image.stored = source.stored;
-    image.stored.size = 0;
+    static_cast<Reservation&>(image.stored) = {};
     image.stored.bad_block_counts.clear();
     image.bad_blocks.add_marks(source.bad_blocks);
   }
-  image.stored.is_retained = true;
   image.stored.metadata = std::move(record.metadata);
-  resize_replica(record.pair_id, image.stored, source.stored.size, /*is_reserved=*/false);
+  set_reservation(record.pair_id, image.stored, read_reservation(record));
 }
 
 void Catalog::delete_replica(const Record& record) {
   auto entry = replicas_.extract(record.pair_id);
   Lineage& lineage = *entry.mapped().lineage;
   const LineageId id = lineage.get_id();
-  resize_replica(record.pair_id, entry.mapped().stored, 0);
+  set_reservation(record.pair_id, entry.mapped().stored, {});
   std::vector<ImageSlot> slots;
   for (const auto& [slot, image] : lineage.get_images()) {
     if (!image.is_deleted) slots.push_back(slot);
@@ -538,16 +601,21 @@ void Catalog::add_log_damage(const Record& record) {
   }
 }
 
-void Catalog::resize_replica(PairId id, StoredReplica& replica, std::uint64_t size,
-                             bool is_reserved) {
-  provisioned_bytes_ += get_provisioned_size(size, is_reserved) -
-                        get_provisioned_size(replica.size, replica.is_reserved);
-  replica.is_reserved = is_reserved;
+void Catalog::set_reservation(PairId id, Reservation& current, const Reservation& next) {
+  provisioned_bytes_ += next.get_provisioned_bytes() - current.get_provisioned_bytes();
+  head_bytes_ += next.get_committed_bytes() - current.get_committed_bytes();
   unreserved_ids_.erase(id);
-  if (!is_reserved && !replica.is_retained) unreserved_ids_.insert(id);
-  replica_entry_bytes_ += Geometry::compute_replica_entry_size(size) -
-                          Geometry::compute_replica_entry_size(replica.size);
-  replica.size = size;
+  if (!next.is_reserved && !next.is_retained) unreserved_ids_.insert(id);
+  overcommitted_bytes_ += next.get_overcommitted_bytes() - current.get_overcommitted_bytes();
+  replica_entry_bytes_ += Geometry::compute_replica_entry_size(next.size) -
+                          Geometry::compute_replica_entry_size(current.size);
+  current = next;
+}
+
+void Catalog::resize_replica(PairId id, Reservation& reservation, std::uint64_t size) {
+  Reservation next = reservation;
+  next.size = size;
+  set_reservation(id, reservation, next);
 }
 
 Status Catalog::validate_listing(ImageId id, Sequence base, ByteRange range) const {
@@ -578,8 +646,7 @@ EncodedCatalog Catalog::encode() const {
   append_value(output, static_cast<std::uint32_t>(replicas_.size()));
   for (const auto& [id, replica] : replicas_) {
     append_value(output, id);
-    append_value(output, replica.stored.size | (replica.stored.is_reserved ? 0 : kUnreservedFlag) |
-                             (replica.stored.is_retained ? kRetainedFlag : 0));
+    append_value(output, encode_reservation(replica.stored));
     append_value(output, replica.stored.committed_sequence);
     append_array(output, replica.stored.metadata);
     append_value(output, static_cast<std::uint32_t>(replica.stored.uncommitted_writes.size()));
@@ -602,16 +669,13 @@ bool Catalog::decode_head(Decoder& decoder) {
   if (!decoder.read_array(node_metadata_) || !decoder.read_value(replica_count)) return false;
   for (std::uint32_t i = 0; i < replica_count; ++i) {
     PairId id;
-    std::uint64_t size = 0;
-    if (!decoder.read_value(id) || !decoder.read_value(size) || replicas_.contains(id))
+    std::uint64_t word = 0;
+    if (!decoder.read_value(id) || !decoder.read_value(word) || replicas_.contains(id))
       return false;
-    const bool is_reserved = (size & kUnreservedFlag) == 0;
-    const bool is_retained = (size & kRetainedFlag) != 0;
-    size &= ~(kUnreservedFlag | kRetainedFlag);
-    if (!validate_size({}, size, is_reserved).ok()) return false;
+    const Reservation reservation = decode_reservation(word);
+    if (!validate_reservation({}, reservation).ok()) return false;
     StoredReplica& stored = replicas_[id].stored;
-    stored.is_retained = is_retained;
-    resize_replica(id, stored, size, is_reserved);
+    set_reservation(id, stored, reservation);
     std::uint32_t write_count = 0;
     if (!decoder.read_value(stored.committed_sequence) || !decoder.read_array(stored.metadata) ||
         !decoder.read_value(write_count)) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "common/saturating.h"
 #include "storage/engine/bad_block_marks.h"
 #include "storage/engine/chunk_table.h"
 #include "storage/engine/lineage_table.h"
@@ -23,6 +24,9 @@ struct CatalogEntry {
 
   // The end of the last chunk that has been written or trimmed, or belongs to a snapshot.
   [[nodiscard]] std::uint64_t get_used_size() const;
+  [[nodiscard]] std::uint64_t get_head_row_bytes() const {
+    return lineage->get_images().at(kHeadSlot).counts.row_chunk_count * kChunkSize;
+  }
 };
 
 // The replicas and the node's metadata. Live mutations and log replay both go through
@@ -30,28 +34,47 @@ struct CatalogEntry {
 class Catalog {
  public:
   Catalog(const Geometry& geometry, ChunkTable& table)
-      : geometry_(geometry), capacity_(geometry.capacity), table_(table), lineages_(table) {}
+      : geometry_(geometry),
+        capacity_(geometry.capacity),
+        provisioned_capacity_(geometry.capacity),
+        table_(table),
+        lineages_(table) {}
 
   [[nodiscard]] const std::map<PairId, CatalogEntry>& get_replicas() const { return replicas_; }
   [[nodiscard]] const CatalogEntry* find_replica(PairId id) const;
   [[nodiscard]] const CatalogEntry& get_replica(PairId id) const;
   [[nodiscard]] const std::string& get_node_metadata() const { return node_metadata_; }
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const { return provisioned_bytes_; }
+  [[nodiscard]] std::uint64_t get_overcommitted_bytes() const { return overcommitted_bytes_; }
   // One that can be evicted.
   [[nodiscard]] bool has_unreserved_replica() const;
   [[nodiscard]] const std::string& get_scrub_state() const { return scrub_state_; }
   [[nodiscard]] const std::optional<LogDamage>& get_log_damage() const { return log_damage_; }
   [[nodiscard]] LineageTable& get_lineages() { return lineages_; }
-  [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
+  // Records are validated against the physical space alone.
   void set_capacity(std::uint64_t capacity) { capacity_ = capacity; }
   [[nodiscard]] std::uint64_t get_committed_bytes() const {
+    return head_bytes_ + lineages_.get_pinned_bytes();
+  }
+  [[nodiscard]] std::uint64_t get_physical_free_bytes() const {
+    return capacity_ - get_committed_bytes();
+  }
+  void set_provisioned_capacity(std::uint64_t capacity) { provisioned_capacity_ = capacity; }
+  [[nodiscard]] std::uint64_t get_provisioned_and_pinned_bytes() const {
     return provisioned_bytes_ + lineages_.get_pinned_bytes();
   }
-  [[nodiscard]] std::uint64_t get_free_bytes() const { return capacity_ - get_committed_bytes(); }
+  [[nodiscard]] std::uint64_t get_unprovisioned_bytes() const {
+    return subtract_saturating(provisioned_capacity_, get_provisioned_and_pinned_bytes());
+  }
+  [[nodiscard]] std::uint64_t get_free_bytes() const {
+    return std::min(get_physical_free_bytes(), get_unprovisioned_bytes());
+  }
   // Its lineage is null if there is no such image.
   [[nodiscard]] ImageView find_image(ImageId id) const;
   [[nodiscard]] ImageView get_image(ImageId id) const;
   [[nodiscard]] std::uint64_t compute_newly_pinned_bytes(ImageId id, ByteRange range) const;
+  [[nodiscard]] std::uint64_t compute_uncredited_bytes(PairId id, ByteRange range,
+                                                       bool is_trim) const;
   [[nodiscard]] std::uint64_t compute_revert_pinned_bytes(ImageId id) const;
   [[nodiscard]] Status validate_listing(ImageId id, Sequence base, ByteRange range) const;
 
@@ -66,8 +89,9 @@ class Catalog {
   [[nodiscard]] bool decode_lineages(Decoder& decoder);
 
  private:
-  [[nodiscard]] Status validate_size(const StoredReplica& replica, std::uint64_t new_size,
-                                     bool is_reserved = true) const;
+  [[nodiscard]] Status validate_reservation(const Reservation& current,
+                                            const Reservation& next) const;
+  [[nodiscard]] Status validate_block_space(const Record& record) const;
   [[nodiscard]] Status validate_space(std::uint64_t size, std::uint64_t entry_size) const;
   [[nodiscard]] Status validate_creation(const Record& record) const;
   [[nodiscard]] Status validate_image_record(const Record& record) const;
@@ -78,13 +102,15 @@ class Catalog {
   void delete_replica(const Record& record);
   void apply_image_record(CatalogEntry& replica, Record& record);
   void apply_lineage_record(Record& record);
-  void resize_replica(PairId id, StoredReplica& replica, std::uint64_t size,
-                      bool is_reserved = true);
+  void set_reservation(PairId id, Reservation& current, const Reservation& next);
+  void resize_replica(PairId id, Reservation& reservation, std::uint64_t size);
+  void cover_head_rows(PairId id, CatalogEntry& replica);
   void apply_node_record(Record record);
   void add_log_damage(const Record& record);
 
   Geometry geometry_;
   std::uint64_t capacity_;
+  std::uint64_t provisioned_capacity_;
   ChunkTable& table_;
   std::map<PairId, CatalogEntry> replicas_;
   LineageTable lineages_;
@@ -92,6 +118,8 @@ class Catalog {
   std::string scrub_state_;
   std::optional<LogDamage> log_damage_;
   std::uint64_t provisioned_bytes_ = 0;
+  std::uint64_t overcommitted_bytes_ = 0;
+  std::uint64_t head_bytes_ = 0;  // The sum of Reservation::get_committed_bytes().
   absl::btree_set<PairId> unreserved_ids_;
   std::uint64_t replica_entry_bytes_ = 0;  // Of a manifest, at most.
 };

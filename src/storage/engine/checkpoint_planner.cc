@@ -31,10 +31,6 @@ constexpr std::uint64_t kSparseOverlayDivisor = 32;
 constexpr std::uint64_t kMinSummaryEntryCount = 1024;
 constexpr std::uint64_t kMinEntryTarget = 16 * kMinSummaryEntryCount;
 
-std::uint64_t subtract_or_zero(std::uint64_t left, std::uint64_t right) {
-  return left - std::min(left, right);
-}
-
 // The blocks to merge for each added one, when `count` of `target` units are in use.
 double compute_merge_rate(std::uint64_t count, std::uint64_t target) {
   const double fullness =
@@ -85,11 +81,11 @@ void CheckpointPlanner::start_planning(Generation& generation, std::uint64_t end
 
   if (!step_.changes.empty()) {
     const std::uint64_t room =
-        std::min(subtract_or_zero(limits.target_extent_count, overlay_.get_extent_count()),
+        std::min(subtract_saturating(limits.target_extent_count, overlay_.get_extent_count()),
                  limits.free_extent_count);
     if (options_.writes_runs && !generation.is_light) {
       step_.run_block_limit =
-          subtract_or_zero(room, compute_summary_extent_count()) * kBlocksPerChunk;
+          subtract_saturating(room, compute_summary_extent_count()) * kBlocksPerChunk;
     }
     step_.adds_only_rewritten_blocks = is_overlay_sparse(limits);
   }
@@ -128,17 +124,18 @@ void CheckpointPlanner::count_changes() {
 CheckpointPlanner::Limits CheckpointPlanner::compute_limits() const {
   const Geometry& geometry = state_.get_geometry();
   const std::uint64_t stored_count = state_.table.get_row_extent_count();
-  const std::uint64_t unused_count = subtract_or_zero(state_.table.get_row_limit(), stored_count);
+  const std::uint64_t unused_count =
+      subtract_saturating(state_.table.get_row_limit(), stored_count);
   const std::uint64_t max_count =
-      subtract_or_zero(unused_count, state_.table.compute_reserved_extent_count());
+      subtract_saturating(unused_count, state_.table.compute_reserved_extent_count());
   // Another shard of the pool is waiting for these.
   const std::uint64_t excess_count = state_.table.get_row_limit() - state_.table.get_row_target();
-  const std::uint64_t kept_count = subtract_or_zero(max_count, excess_count);
+  const std::uint64_t kept_count = subtract_saturating(max_count, excess_count);
   const std::uint64_t unprovisioned_count =
-      subtract_or_zero(state_.catalog.get_free_bytes() / kChunkSize, excess_count);
+      subtract_saturating(state_.catalog.get_free_bytes() / kChunkSize, excess_count);
   const std::uint64_t min_useful_count = 4 * geometry.log_area_size / kChunkSize;
   return {
-      .free_extent_count = subtract_or_zero(
+      .free_extent_count = subtract_saturating(
           unused_count, overlay_.get_extent_count() + overlay_.get_retired_extent_count()),
       .max_extent_count = kept_count,
       // Little of the provisioned space is borrowed, because returning it quickly slows writes.

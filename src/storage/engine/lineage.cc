@@ -198,6 +198,17 @@ std::uint64_t Lineage::count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks
   return slot == kHeadSlot ? shared_count : chunks.end - chunks.first - exclusive_count;
 }
 
+void Lineage::visit_head_rows(ChunkRange chunks,
+                              absl::FunctionRef<void(std::uint64_t)> function) const {
+  for (auto entry = rows_.lower_bound({chunks.first});
+       entry != rows_.end() && entry->first.chunk_index < chunks.end; ++entry) {
+    const RowKey key = entry->first;
+    if (key.chunk_index < chunks.first || !is_viewer(kHeadSlot, key.layer_number)) continue;
+    function(key.chunk_index);
+    chunks.first = key.chunk_index + 1;
+  }
+}
+
 std::uint64_t Lineage::find_written_blocks(ImageSlot slot, std::uint32_t chunk_index) {
   std::uint64_t mask = 0;
   visit_rows(slot, chunk_index, [&](const Lineage&, RowIndex index) {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <map>
@@ -57,6 +58,12 @@ struct ChunkRange {
   [[nodiscard]] bool is_empty() const { return first >= end; }
 };
 inline constexpr ChunkRange kAllChunks{0, kMaxVolumeSize / kChunkSize};
+
+inline ChunkRange find_chunks(ByteRange range) {
+  if (range.length == 0) return {};
+  return {static_cast<std::uint32_t>(range.offset / kChunkSize),
+          static_cast<std::uint32_t>(round_up(range.get_end(), kChunkSize) / kChunkSize)};
+}
 
 // Two rows of a chunk that the same images read, the upper through to the lower. Moving the blocks
 // of either to the other frees a row.
@@ -149,6 +156,9 @@ class Lineage {
   [[nodiscard]] std::uint64_t count_revert_pinned_rows(ImageSlot source) const;
   // An upper bound on what writing or trimming `chunks` adds to them.
   [[nodiscard]] std::uint64_t count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks) const;
+
+  // Calls `function(chunk_index)` for each of `chunks` in which the head has a row.
+  void visit_head_rows(ChunkRange chunks, absl::FunctionRef<void(std::uint64_t)> function) const;
 
   // Calls `function(lineage, row_index)` for the rows from which the image reads the chunk, newest
   // first, until it returns false.

@@ -60,7 +60,31 @@ bool PoolMember::request_free_bytes(std::uint64_t byte_count) {
   }
   if (requested_quota_ == quota) request_expires_at_ = runtime_.get_time() + kPoolRequestTimeout;
   is_awaiting_space_ |= quota > quota_;
+  publish_provisioned_bytes(/*claimed_bytes=*/0);
   return quota > quota_;
+}
+
+bool PoolMember::can_provision(std::uint64_t byte_count) {
+  publish_provisioned_bytes(/*claimed_bytes=*/0);
+  if (byte_count <= state_.catalog.get_unprovisioned_bytes()) return true;
+  evictable_ = handlers_.describe_evictable_space();
+  return disk_space_.other_reserved_bytes + state_.catalog.get_provisioned_and_pinned_bytes() +
+             byte_count <=
+         disk_space_.capacity_bytes + evictable_.byte_count;
+}
+
+void PoolMember::publish_provisioned_bytes(std::uint64_t claimed_bytes) {
+  const std::uint64_t granted_count =
+      requested_quota_ <= quota_ ? subtract_saturating(requested_quota_, get_committed_count()) : 0;
+  const SpacePool::ProvisionedUsage others = pool_->publish_provisioned_usage(
+      index_, {.reserved_bytes = subtract_saturating(
+                   state_.catalog.get_provisioned_and_pinned_bytes(), evictable_.byte_count),
+               .claimed_bytes = std::max(claimed_bytes, granted_count * kChunkSize),
+               .overcommitted_bytes = state_.catalog.get_overcommitted_bytes()});
+  disk_space_.other_overcommitted_bytes = others.overcommitted_bytes;
+  disk_space_.other_reserved_bytes = others.reserved_bytes;
+  state_.catalog.set_provisioned_capacity(subtract_saturating(
+      disk_space_.capacity_bytes, others.reserved_bytes + others.claimed_bytes));
 }
 
 // The quota shrinks only at the next step, so the caller can renew a request without losing rows.
@@ -80,7 +104,7 @@ SpacePool::Usage PoolMember::describe_usage() const {
   const std::uint64_t used_count =
       std::max(committed_count, state_.catalog.get_lineages().get_live_row_count());
   const std::uint64_t reserved_count =
-      committed_count - std::min(committed_count, evictable_.byte_count / kChunkSize);
+      committed_count - std::min(committed_count, evictable_.committed_bytes / kChunkSize);
   return {.committed_count = used_count,
           .evictable_count = evictable_.rank ? used_count - reserved_count : 0,
           .requested_count = requested_quota_ - std::min(requested_quota_, used_count),
@@ -94,14 +118,16 @@ SpacePool::Usage PoolMember::describe_usage() const {
 SpacePool::Advice PoolMember::update_quota(bool may_shrink) {
   update_request();
   const SpacePool::Advice advice = pool_->report_usage(index_, describe_usage());
-  disk_space_ = {
-      state_.get_geometry().get_row_count() * kChunkSize, advice.other_reserved_count * kChunkSize,
-      advice.other_set_aside_count * kChunkSize, advice.other_granted_count * kChunkSize};
+  disk_space_ = {.capacity_bytes = state_.get_geometry().get_row_count() * kChunkSize,
+                 .other_set_aside_bytes = advice.other_set_aside_count * kChunkSize,
+                 .other_granted_bytes = advice.other_granted_count * kChunkSize,
+                 .other_committed_bytes = advice.other_reserved_count * kChunkSize};
   const std::uint64_t min_quota = may_shrink ? std::min(quota_, compute_min_quota(state_)) : quota_;
   quota_ = pool_->change_quota(index_, std::max(advice.target_quota, min_quota),
                                state_.table.get_extents());
   state_.table.set_row_limit(quota_, std::min(quota_, advice.target_quota));
   state_.catalog.set_capacity(quota_ * kChunkSize);
+  publish_provisioned_bytes(/*claimed_bytes=*/0);
   return advice;
 }
 

@@ -32,6 +32,10 @@ class PoolMember {
   void set_handlers(PoolHandlers handlers) { handlers_ = std::move(handlers); }
   // Returns whether `byte_count` bytes are not free yet, but other shards can provide them.
   bool request_free_bytes(std::uint64_t byte_count);
+  // Whether the disk has that much provisioned space, if this shard evicts what it can.
+  bool can_provision(std::uint64_t byte_count);
+  // Tells the other shards, and learns how much of the provisioned capacity they leave.
+  void publish_provisioned_bytes(std::uint64_t claimed_bytes);
   void withdraw_requests();
   void mark_request_abandoned() { has_abandoned_request_ = true; }
   [[nodiscard]] bool has_abandoned_request() const { return has_abandoned_request_; }

@@ -7,6 +7,9 @@ namespace {
 
 // In a record's type: a snapshot id follows.
 constexpr std::uint8_t kSnapshotFlag = 0x80;
+// The `sequence` of a kGrowReplica.
+constexpr Sequence kUnreserved(1);
+constexpr Sequence kOvercommitted(2);
 
 bool has_consistent_blocks(const Record& record) {
   if (record.range.length > kMaxIoSize ||
@@ -37,6 +40,24 @@ absl::InlinedVector<ChunkSpan, 2> split_into_chunks(ByteRange range) {
     offset = end;
   }
   return spans;
+}
+
+Record make_reservation_record(PairId id, const Reservation& reservation) {
+  const Sequence kind = reservation.is_overcommitted ? kOvercommitted : Sequence();
+  return {.type = RecordType::kGrowReplica,
+          .pair_id = id,
+          .range = {reservation.head_limit, reservation.size},
+          .sequence = reservation.is_reserved ? kind : kUnreserved};
+}
+
+Reservation read_reservation(const Record& record) {
+  if (record.type == RecordType::kRetainImage)
+    return {.size = record.range.length, .is_reserved = false, .is_retained = true};
+  const Sequence kind = record.type == RecordType::kGrowReplica ? record.sequence : Sequence();
+  return {.size = record.range.length,
+          .is_reserved = kind != kUnreserved,
+          .is_overcommitted = kind == kOvercommitted,
+          .head_limit = record.range.offset};
 }
 
 void encode_record(const Record& record, std::string& output) {

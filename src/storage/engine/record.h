@@ -10,6 +10,7 @@
 
 #include "storage/engine/encoding.h"
 #include "storage/engine/format.h"
+#include "storage/store.h"
 
 namespace bulkhead::storage {
 
@@ -21,7 +22,7 @@ enum class RecordType : std::uint8_t {
   kFreeChunk = 5,
   kResetSequence = 6,
   kCreateReplica = 7,
-  kGrowReplica = 8,  // `sequence` is 1 if the replica is unreserved afterwards.
+  kGrowReplica = 8,  // Sets any Reservation; see make_reservation_record().
   kDeleteReplica = 9,
   kSetReplicaMetadata = 10,
   kSetNodeMetadata = 11,
@@ -99,6 +100,10 @@ struct ChunkSpan {
   std::uint32_t range_block = 0;  // The index of the span's first block in the range.
 };
 absl::InlinedVector<ChunkSpan, 2> split_into_chunks(ByteRange range);
+
+Record make_reservation_record(PairId id, const Reservation& reservation);
+// Also of a creation, whose `range.offset` is the head limit too.
+Reservation read_reservation(const Record& record);
 
 // Appends all of `record` except its logged blocks.
 void encode_record(const Record& record, std::string& output);

@@ -73,13 +73,6 @@ Record make_image_record(RecordType type, ImageId id, std::string metadata = {})
           .snapshot_id = id.snapshot_id};
 }
 
-Record make_growth_record(PairId id, std::uint64_t size, bool is_reserved) {
-  return {.type = RecordType::kGrowReplica,
-          .pair_id = id,
-          .range = {0, size},
-          .sequence = Sequence(is_reserved ? 0 : 1)};
-}
-
 class DiskStore final : public Store, private RowCollector::Log, private PoolMember::Owner {
  public:
   DiskStore(Runtime& runtime, Disk& disk, StoreOptions options, std::unique_ptr<StoreState> state,
@@ -119,11 +112,17 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   [[nodiscard]] NodeId get_node_id() const override { return state_->superblock.node_id; }
-  [[nodiscard]] std::uint64_t get_capacity() const override { return catalog_.get_capacity(); }
+  [[nodiscard]] std::uint64_t get_capacity() const override {
+    return catalog_.get_provisioned_and_pinned_bytes() + catalog_.get_free_bytes();
+  }
   [[nodiscard]] std::uint64_t get_nominal_capacity() const override {
     return state_->superblock.get_nominal_capacity();
   }
   bool request_free_bytes(std::uint64_t byte_count) override {
+    return pool_member_ && byte_count > 0 && pool_member_->can_provision(byte_count) &&
+           request_physical_bytes(byte_count);
+  }
+  bool request_physical_bytes(std::uint64_t byte_count) override {
     return pool_member_ && byte_count > 0 && pool_member_->request_free_bytes(byte_count);
   }
   void withdraw_space_requests() override {
@@ -139,8 +138,10 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     return pool_member_ && pool_member_->is_awaiting_space();
   }
   void set_aside_bytes(std::uint64_t byte_count) override {
+    set_aside_bytes_ = byte_count;
     if (pool_member_) pool_member_->set_aside_bytes(byte_count);
   }
+  [[nodiscard]] std::uint64_t get_set_aside_bytes() const override { return set_aside_bytes_; }
   void request_cache_eviction(std::uint64_t byte_count) override {
     if (pool_member_) pool_member_->request_cache_eviction(byte_count);
   }
@@ -148,7 +149,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     return pool_member_ ? pool_member_->publish_demand(id, demand) : 0;
   }
   [[nodiscard]] DiskSpace get_disk_space() const override {
-    return pool_member_ ? pool_member_->get_disk_space() : DiskSpace{get_capacity()};
+    return pool_member_ ? pool_member_->get_disk_space() : DiskSpace{get_nominal_capacity()};
   }
   void set_pool_handlers(PoolHandlers handlers) override {
     if (pool_member_) pool_member_->set_handlers(std::move(handlers));
@@ -159,13 +160,21 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   [[nodiscard]] std::uint64_t get_pinned_bytes() const override {
     return catalog_.get_lineages().get_pinned_bytes();
   }
+  [[nodiscard]] std::uint64_t get_overcommitted_bytes() const override {
+    return catalog_.get_overcommitted_bytes();
+  }
+  [[nodiscard]] std::uint64_t get_committed_bytes() const override {
+    return catalog_.get_committed_bytes();
+  }
+  [[nodiscard]] std::uint64_t get_physical_free_bytes() const override {
+    return catalog_.get_physical_free_bytes();
+  }
   [[nodiscard]] std::uint64_t compute_releasable_bytes(std::span<const PairId> ids) const override {
     std::int64_t byte_count = 0;
     std::vector<const Lineage*> lineages;
     for (const PairId id : ids) {
       const CatalogEntry& replica = catalog_.get_replica(id);
-      byte_count += static_cast<std::int64_t>(
-          get_provisioned_size(replica.stored.size, replica.stored.is_reserved));
+      byte_count += static_cast<std::int64_t>(replica.stored.get_provisioned_bytes());
       lineages.push_back(replica.lineage);
     }
     byte_count += LineageTable::count_unpinned_rows(lineages) * std::int64_t{kChunkSize};
@@ -208,21 +217,57 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     return replica == nullptr ? nullptr : &replica->stored;
   }
 
-  Status create_replica(PairId id, std::uint64_t size, std::string metadata) override {
+  Status create_replica(PairId id, std::uint64_t size, std::string metadata,
+                        std::uint64_t head_limit) override {
     return try_submit_creation({.type = RecordType::kCreateReplica,
                                 .pair_id = id,
-                                .range = {0, size},
+                                .range = {head_limit, size},
                                 .metadata = std::move(metadata)});
   }
 
   Status grow_replica(PairId id, std::uint64_t size) override {
-    return try_submit_growth(id, size, catalog_.get_replica(id).stored.is_reserved);
+    Reservation next = catalog_.get_replica(id).stored;
+    next.size = size;
+    return try_submit_reservation(id, next);
   }
 
   Status set_replica_reserved(PairId id, bool is_reserved) override {
     const StoredReplica& replica = catalog_.get_replica(id).stored;
-    if (replica.is_reserved == is_reserved) return {};
-    return try_submit_growth(id, replica.size, is_reserved);
+    if (replica.is_reserved == is_reserved && !replica.is_overcommitted) return {};
+    return try_submit_reservation(id, {.size = replica.size,
+                                       .is_reserved = is_reserved,
+                                       .head_limit = is_reserved ? replica.head_limit : 0});
+  }
+
+  Status set_credit(PairId id, std::uint64_t credit_bytes, bool is_overcommitted) override {
+    const CatalogEntry& replica = catalog_.get_replica(id);
+    const std::uint64_t size = replica.stored.size;
+    const std::uint64_t limit =
+        std::max(replica.get_head_row_bytes() + round_up(std::min(credit_bytes, size), kChunkSize),
+                 get_provisioned_size(size, false));
+    return try_submit_reservation(id, {.size = size,
+                                       .is_overcommitted = is_overcommitted,
+                                       .head_limit = limit < size ? limit : 0});
+  }
+
+  [[nodiscard]] std::optional<std::uint64_t> get_credit(PairId id) const override {
+    const CatalogEntry& replica = catalog_.get_replica(id);
+    if (replica.stored.head_limit == 0) return std::nullopt;
+    return replica.stored.head_limit - replica.get_head_row_bytes();
+  }
+
+  [[nodiscard]] std::uint64_t get_head_row_bytes(PairId id) const override {
+    return catalog_.get_replica(id).get_head_row_bytes();
+  }
+
+  void visit_head_rows(PairId id, ByteRange range,
+                       absl::FunctionRef<void(std::uint64_t)> function) const override {
+    catalog_.get_replica(id).lineage->visit_head_rows(find_chunks(range), function);
+  }
+
+  [[nodiscard]] std::uint64_t compute_uncredited_bytes(PairId id, ByteRange range,
+                                                       bool is_trim) const override {
+    return catalog_.compute_uncredited_bytes(id, range, is_trim);
   }
 
   void set_eviction_handler(Callback evict_replica) override {
@@ -386,11 +431,11 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     return try_submit_record(std::move(record));
   }
 
-  Status clone_replica(ImageId origin, PairId id, std::uint64_t size,
-                       std::string metadata) override {
+  Status clone_replica(ImageId origin, PairId id, std::uint64_t size, std::string metadata,
+                       std::uint64_t head_limit) override {
     return try_submit_creation({.type = RecordType::kCloneReplica,
                                 .pair_id = id,
-                                .range = {0, size},
+                                .range = {head_limit, size},
                                 .sequence = Sequence(std::uint64_t{origin.pair_id}),
                                 .metadata = std::move(metadata),
                                 .snapshot_id = origin.snapshot_id});
@@ -574,32 +619,44 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     return {};
   }
 
-  Status try_submit_allocation(Record record, std::uint64_t byte_count) {
-    if (!request_free_bytes(byte_count)) {
-      Status status = try_submit_record(std::move(record));
-      if (pool_member_) pool_member_->update_request();
-      return status;
+  Status try_submit_allocation(Record record, const Reservation& current, const Reservation& next) {
+    const std::uint64_t provisioned_bytes =
+        subtract_saturating(next.get_provisioned_bytes(), current.get_provisioned_bytes());
+    const std::uint64_t physical_bytes =
+        subtract_saturating(next.get_committed_bytes(), current.get_committed_bytes());
+    if (pool_member_ && pool_member_->can_provision(provisioned_bytes) &&
+        request_physical_bytes(physical_bytes)) {
+      return make_error(StatusCode::kUnavailable,
+                        "the disk's other shards have not yet released the {} bytes to allocate",
+                        physical_bytes);
     }
-    return make_error(StatusCode::kUnavailable,
-                      "the disk's other shards have not yet released the {} bytes to allocate",
-                      byte_count);
+    Status status = catalog_.validate_record(record);
+    // Of two shards that want the same bytes at once, at least one sees the other's claim.
+    if (status.ok() && pool_member_) pool_member_->publish_provisioned_bytes(provisioned_bytes);
+    if (status.ok() && provisioned_bytes > catalog_.get_unprovisioned_bytes()) {
+      status = make_error(StatusCode::kResourceExhausted,
+                          "the replica needs {} more bytes, and {} are not provisioned",
+                          provisioned_bytes, catalog_.get_unprovisioned_bytes());
+    }
+    if (status.ok()) submit_record(std::move(record));
+    if (!pool_member_) return status;
+    pool_member_->update_request();
+    pool_member_->publish_provisioned_bytes(/*claimed_bytes=*/0);
+    return status;
   }
 
-  Status try_submit_growth(PairId id, std::uint64_t size, bool is_reserved) {
-    const StoredReplica& replica = catalog_.get_replica(id).stored;
-    const std::uint64_t old_bytes = get_provisioned_size(replica.size, replica.is_reserved);
-    return try_submit_allocation(
-        make_growth_record(id, size, is_reserved),
-        std::max(get_provisioned_size(size, is_reserved), old_bytes) - old_bytes);
+  Status try_submit_reservation(PairId id, const Reservation& next) {
+    const Reservation& current = catalog_.get_replica(id).stored;
+    if (next == current) return {};
+    return try_submit_allocation(make_reservation_record(id, next), current, next);
   }
 
   Status try_submit_creation(Record record) {
-    const std::uint64_t byte_count =
-        get_provisioned_size(record.range.length, record.type != RecordType::kRetainImage);
+    const Reservation reservation = read_reservation(record);
     const std::uint64_t limit = state_->get_geometry().get_replica_limit();
     if (catalog_.get_replicas().size() < limit) {
       const PairId id = record.pair_id;
-      BULKHEAD_RETURN_IF_ERROR(try_submit_allocation(std::move(record), byte_count));
+      BULKHEAD_RETURN_IF_ERROR(try_submit_allocation(std::move(record), {}, reservation));
       creation_batches_[id] = state_->log_end.batch_number - 1;
       return {};
     }
@@ -631,7 +688,10 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     const std::uint64_t batch_number = log_.append_record(record);
     record.batch_number = batch_number;
     table_.set_abandonment(discarder_.decide_abandonment(record));
+    const std::uint64_t pinned_bytes = get_pinned_bytes();
     catalog_.apply_record(std::move(record));
+    if (pool_member_ && get_pinned_bytes() > pinned_bytes)
+      pool_member_->publish_provisioned_bytes(/*claimed_bytes=*/0);
     request_checkpoint();
     collector_.schedule_step();
     return batch_number;
@@ -821,6 +881,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   absl::flat_hash_map<PairId, std::uint64_t> creation_batches_;
   Timer generation_timer_;
   Timer drain_timer_;
+  std::uint64_t set_aside_bytes_ = 0;
   std::uint64_t request_count_ = 0;    // Reads and writes of blocks.
   bool was_generation_light_ = false;  // The last one that ended.
   Time generation_end_time_;

@@ -1,0 +1,244 @@
+#include "replication/credit_manager.h"
+
+#include "common/injected_bug.h"
+#include "protocol/credit_limits.h"
+
+namespace bulkhead {
+namespace {
+
+// The target doubles while requests follow each other faster than this, up to the limit.
+constexpr Duration kMinRequestInterval = std::chrono::milliseconds(100);
+constexpr std::uint64_t kMaxTargetBytes = 256 * kMiB;
+// After each of these, it is half of what the writes in it were debited.
+constexpr Duration kReviewInterval = std::chrono::seconds(1);
+// Space becomes free in the background, without an event.
+constexpr Duration kCreditRetryInterval = std::chrono::milliseconds(100);
+constexpr Duration kCreditRefusalLifetime = 5 * kCreditRetryInterval;
+
+std::uint64_t get_target_bytes(const Replica& replica, const PairCredits::Member& member) {
+  return std::max(member.target_bytes, get_credit_floor(replica.get_config().size_bytes()));
+}
+
+}  // namespace
+
+// A catch-up sends the current content of a short trim's range, which a later write can turn into
+// a write of all its chunks. A long trim creates rows only to hide those of a clone's origin.
+CreditManager::Debits CreditManager::compute_debits(const Replica& replica, ByteRange range,
+                                                    bool is_trim) const {
+  const bool may_create_rows =
+      !is_trim || (range.length <= kMaxIoSize && !is_bug_injected("free_short_trim")) ||
+      replica.get_config().has_origin();
+  if (!may_create_rows) return {};
+  const PairCredits& credits = replica.get_progress().credits;
+  Debits debits{.mirror_bytes = credits.mirror_rows.count_unknown_chunks(range) * kChunkSize};
+  if (!credits.primary.account.is_thin()) return debits;
+  debits.primary_bytes =
+      round_up(range.get_end(), kChunkSize) - round_down(range.offset, kChunkSize);
+  store_.visit_head_rows(replica.get_id(), range,
+                         [&](std::uint64_t) { debits.primary_bytes -= kChunkSize; });
+  if (is_bug_injected("debit_by_primary_rows")) debits.mirror_bytes = debits.primary_bytes;
+  return debits;
+}
+
+bool CreditManager::can_write(Replica& replica, ByteRange range, bool is_trim) {
+  PairCredits& credits = replica.get_progress().credits;
+  const std::uint64_t primary_bytes = credits.primary.account.get_usable_bytes();
+  const std::uint64_t mirror_bytes = credits.mirror.account.get_usable_bytes();
+  if (range.length + 2 * kChunkSize <= std::min(primary_bytes, mirror_bytes)) return true;
+  const Debits debits = compute_debits(replica, range, is_trim);
+  if (debits.primary_bytes > primary_bytes)
+    request_credit(replica, credits.primary, debits.primary_bytes, std::nullopt);
+  if (debits.mirror_bytes > mirror_bytes) {
+    request_credit(replica, credits.mirror, debits.mirror_bytes,
+                   credits.mirror_rows.find_open_query(range));
+  }
+  return debits.primary_bytes <= primary_bytes && debits.mirror_bytes <= mirror_bytes;
+}
+
+void CreditManager::debit_write(Replica& replica, Sequence sequence, ByteRange range,
+                                bool is_trim) {
+  PairCredits& credits = replica.get_progress().credits;
+  const Debits debits = compute_debits(replica, range, is_trim);
+  credits.primary.account.add_debit(sequence, debits.primary_bytes);
+  credits.mirror.account.add_debit(sequence, debits.mirror_bytes);
+  credits.recent_debit_bytes += std::max(debits.primary_bytes, debits.mirror_bytes);
+  if (!is_trim && debits.mirror_bytes > 0) credits.mirror_rows.add_range(range);
+}
+
+void CreditManager::request_ahead(Replica& replica) {
+  PairCredits& credits = replica.get_progress().credits;
+  if (credits.recent_debit_bytes == 0) return;
+  for (Member* member : {&credits.primary, &credits.mirror}) {
+    if (member->account.get_usable_bytes() <= get_target_bytes(replica, *member) / 2)
+      request_credit(replica, *member, /*needed_bytes=*/0, std::nullopt);
+  }
+}
+
+void CreditManager::begin_revert(Replica& replica, Sequence sequence) {
+  PairCredits& credits = replica.get_progress().credits;
+  credits.primary.account.begin_revert(sequence);
+  credits.mirror.account.begin_revert(sequence);
+  credits.mirror_rows = {};
+}
+
+void CreditManager::request_credit(Replica& replica, Member& member, std::uint64_t needed_bytes,
+                                   std::optional<std::uint64_t> first_index) {
+  if (member.account.is_request_pending()) return;
+  const Time now = runtime_.get_time();
+  if (now < member.retry_at && !first_index) {
+    if (needed_bytes == 0) return;
+    if (needed_bytes >= member.refused_bytes) return schedule_retry(replica);
+  }
+  const bool is_frequent = now < std::exchange(member.requested_at, now) + kMinRequestInterval;
+  const std::uint64_t factor = is_frequent ? 2 : 1;
+  member.target_bytes = std::min(
+      (needed_bytes > 0 ? 4 : factor) * std::max(get_target_bytes(replica, member), needed_bytes),
+      kMaxTargetBytes);
+  member.shrink_target_bytes = 0;
+  pb::CreditRequest request;
+  request.set_needed_bytes(needed_bytes);
+  if (first_index) request.set_first_index(*first_index);
+  send_request(replica, member, request);
+  schedule_review(replica.get_id());
+}
+
+void CreditManager::send_request(Replica& replica, Member& member, pb::CreditRequest request) {
+  request.set_target_bytes(get_target_bytes(replica, member));
+  member.account.begin_request(request.may_shrink() ? std::optional(request.target_bytes())
+                                                    : std::nullopt);
+  member.needed_bytes = request.needed_bytes();
+  if (&member == &replica.get_progress().credits.primary) return serve_request(replica, request);
+  ++request_count_;
+  if (request.needed_bytes() > 0) ++awaited_request_count_;
+  pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
+  *message.mutable_credit_request() = std::move(request);
+  send_to_peer_(replica, message);
+}
+
+void CreditManager::handle_message(Replica& replica, const pb::PeerMessage& message) {
+  if (message.has_credit_request()) return serve_request(replica, message.credit_request());
+  handle_reply(replica, replica.get_progress().credits.mirror, message.credit_reply());
+}
+
+void CreditManager::serve_request(Replica& replica, const pb::CreditRequest& request) {
+  const PairId id = replica.get_id();
+  replicas_.get_space().adjust_credit(replica, request);
+  pb::PeerMessage message = make_peer_message(id, replica.get_pairing_id());
+  pb::CreditReply& reply = *message.mutable_credit_reply();
+  reply.set_sequence(replica.get_stored().last_sequence);
+  if (const auto credit_bytes = store_.get_credit(id)) reply.set_credit_bytes(*credit_bytes);
+  if (request.has_first_index() && request.first_index() < kMaxVolumeSize / kChunkSize) {
+    reply.set_first_index(request.first_index());
+    auto& masks = *reply.mutable_row_masks();
+    masks.Resize(KnownRows::kQueryChunkCount / KnownRows::kChunksPerMask, 0);
+    const ByteRange range{request.first_index() * kChunkSize,
+                          KnownRows::kQueryChunkCount * kChunkSize};
+    store_.visit_head_rows(id, range, [&](std::uint64_t index) {
+      const std::uint64_t bit = index - request.first_index();
+      masks[static_cast<int>(bit / KnownRows::kChunksPerMask)] |=
+          std::uint64_t{1} << bit % KnownRows::kChunksPerMask;
+    });
+  }
+  auto send_reply = scope_.wrap([this, id, message = std::move(message)] {
+    Replica* flushed = replicas_.find_pairing(id, message.exchange_id());
+    if (flushed == nullptr) return;
+    if (!flushed->is_primary()) return send_to_peer_(*flushed, message);
+    handle_reply(*flushed, flushed->get_progress().credits.primary, message.credit_reply());
+  });
+  if (is_bug_injected("volatile_credit"))
+    return static_cast<void>(runtime_.schedule(Duration::zero(), std::move(send_reply)));
+  store_.flush(std::move(send_reply));
+}
+
+void CreditManager::handle_reply(Replica& replica, Member& member, const pb::CreditReply& reply) {
+  if (member.account.finish_request(read_statement(Sequence(reply.sequence()), reply)) &&
+      !reply.row_masks().empty())
+    replica.get_progress().credits.mirror_rows.add_answer(
+        reply.first_index(),
+        {reply.row_masks().data(), static_cast<std::size_t>(reply.row_masks_size())});
+  if (reply.has_credit_bytes() &&
+      reply.credit_bytes() < std::max(member.needed_bytes, get_target_bytes(replica, member))) {
+    member.retry_at = runtime_.get_time() + kCreditRetryInterval;
+    member.refused_bytes =
+        reply.credit_bytes() < member.needed_bytes ? member.needed_bytes : UINT64_MAX;
+  }
+  ++generation_;
+  replicas_.notify_change(replica.get_id());
+}
+
+void CreditManager::schedule_retry(Replica& replica) {
+  PairCredits& credits = replica.get_progress().credits;
+  credits.refused_at = runtime_.get_time();
+  if (std::exchange(credits.is_retry_pending, true)) return;
+  runtime_.schedule(kCreditRetryInterval, scope_.wrap([this, id = replica.get_id(),
+                                                       pairing_id = replica.get_pairing_id()] {
+    if (Replica* current = replicas_.find_pairing(id, pairing_id))
+      current->get_progress().credits.is_retry_pending = false;
+    ++generation_;
+    replicas_.notify_change(id);
+  }));
+}
+
+bool CreditManager::is_waiting_for_space(const Replica& replica) const {
+  const std::optional<Time>& refused_at = replica.get_progress().credits.refused_at;
+  return refused_at && runtime_.get_time() - *refused_at < kCreditRefusalLifetime;
+}
+
+absl::btree_set<PairId> CreditManager::list_waiting_ids() const {
+  absl::btree_set<PairId> ids;
+  for (const PairId id : reviewed_ids_) {
+    const Replica* replica = replicas_.find_replica(id);
+    if (replica != nullptr && is_waiting_for_space(*replica)) ids.insert(id);
+  }
+  return ids;
+}
+
+void CreditManager::update_replica(PairId id) {
+  Replica* replica = replicas_.find_replica(id);
+  if (!replicas_.get_space().has_credits() || replica == nullptr || !replica->is_primary() ||
+      !replica->is_paired() ||
+      std::exchange(replica->get_progress().credits.is_first_review_scheduled, true)) {
+    return;
+  }
+  // A write that waited in an earlier pairing may not have seen it end.
+  ++generation_;
+  schedule_review(id);
+}
+
+void CreditManager::schedule_review(PairId id) {
+  reviewed_ids_.insert(id);
+  if (review_timer_.is_pending()) return;
+  review_timer_.start(kReviewInterval, [this] {
+    for (const PairId reviewed_id : std::exchange(reviewed_ids_, {})) {
+      Replica* replica = replicas_.find_replica(reviewed_id);
+      if (replica != nullptr && replica->is_primary() && replica->is_paired() &&
+          review_credits(*replica)) {
+        schedule_review(reviewed_id);
+      }
+    }
+  });
+}
+
+bool CreditManager::review_credits(Replica& replica) {
+  PairCredits& credits = replica.get_progress().credits;
+  const std::uint64_t debit_bytes = std::exchange(credits.recent_debit_bytes, 0);
+  bool needs_review = debit_bytes > 0 || is_waiting_for_space(replica);
+  for (Member* member : {&credits.primary, &credits.mirror}) {
+    needs_review |= member->account.is_request_pending();
+    if (member->account.is_request_pending()) continue;
+    member->target_bytes = std::min(round_up(debit_bytes / 2, kChunkSize), kMaxTargetBytes);
+    const std::uint64_t target_bytes = get_target_bytes(replica, *member);
+    // A member whose rows and target cover its size keeps its whole reservation.
+    if (std::min(member->account.get_usable_bytes(), replica.get_config().size_bytes()) <=
+            2 * target_bytes ||
+        std::exchange(member->shrink_target_bytes, target_bytes) == target_bytes) {
+      continue;
+    }
+    pb::CreditRequest request;
+    request.set_may_shrink(true);
+    send_request(replica, *member, request);
+  }
+  return needs_review;
+}
+
+}  // namespace bulkhead

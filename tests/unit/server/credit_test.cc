@@ -1,0 +1,243 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/server/scripted_zone.h"
+
+namespace bulkhead {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CreditTest : public testing::Test, public ScriptedZone {
+ protected:
+  static constexpr std::uint64_t kThinSize = 64 * kMiB;
+  static constexpr PairId kFillerId{8};
+
+  explicit CreditTest(FeatureLevel level = FeatureLevel::kLevel4)
+      : ScriptedZone({.feature_level = level, .volume_size = kThinSize}) {
+    world.run_for(2s);
+  }
+
+  static ByteRange get_block(std::uint64_t chunk_index) {
+    return {chunk_index * kChunkSize, kBlockSize};
+  }
+  Store& get_store(std::size_t index) { return *servers.at(index).shard->get_store(); }
+  Node& get_node(std::size_t index) { return *servers.at(index).shard->get_node(); }
+  std::optional<std::uint64_t> get_credit(std::size_t index) {
+    return get_store(index).get_credit(kVolumeId);
+  }
+
+  // Adds an overcommitted replica whose credit takes all physical space but `kept_bytes`.
+  void fill_disk(std::size_t index, std::uint64_t kept_bytes = 0) {
+    Store& store = get_store(index);
+    pb::ReplicaRecord record;
+    record.mutable_config()->set_volume_id(kFillerId);
+    record.set_is_staged_origin(true);
+    ASSERT_TRUE(store.create_replica(kFillerId, kMiB, record.SerializeAsString()).ok());
+    ASSERT_TRUE(store.set_replica_reserved(kFillerId, false).ok());
+    ASSERT_TRUE(store.grow_replica(kFillerId, kGiB).ok());
+    ASSERT_TRUE(
+        store.set_credit(kFillerId, store.get_physical_free_bytes() + kMiB - kept_bytes, true)
+            .ok());
+  }
+
+  void write_chunks(std::uint64_t first_index, std::uint64_t count, char value) {
+    for (std::uint64_t index = first_index; index < first_index + count; ++index)
+      ASSERT_TRUE(write_value(volume_, get_block(index), value)) << "index=" << index;
+  }
+
+  void restart_server(std::size_t index) {
+    kill_server(index);
+    start_server(index);
+    world.run_for(2s);
+  }
+
+  // Replaces the mirror by node 2.
+  void promote_copy(bool may_overcommit) {
+    kill_server(1);
+    world.run_for(2s);
+    grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+    servers[0].grants.mutable_copies(0)->set_may_overcommit(may_overcommit);
+    if (!wait_for_proposal(pb::Proposal::CUTOVER)) return;
+    servers[0].grants.clear_copies();
+    commit_epoch(0, 2, {0, 2});
+    world.run_for(2s);
+  }
+
+  void expect_no_uncredited_write(std::size_t index) {
+    EXPECT_EQ(get_node(index).get_replicas().get_space().get_uncredited_write_count(), 0);
+  }
+
+  AttachedVolume& volume_ = open_client();
+};
+
+class Level3CreditTest : public CreditTest {
+ protected:
+  Level3CreditTest() : CreditTest(FeatureLevel::kLevel3) {}
+};
+
+TEST_F(Level3CreditTest, MembersReserveTheirSizeUntilTheLevelRises) {
+  write_chunks(0, 20, 'a');
+  world.run_for(3s);
+  EXPECT_EQ(get_credit(0), std::nullopt);
+  EXPECT_EQ(get_credit(1), std::nullopt);
+  EXPECT_EQ(get_node(0).get_credits().get_request_count(), 0);
+  set_feature_level(FeatureLevel::kLevel4);
+  world.run_for(5s);
+  EXPECT_EQ(get_store(0).get_committed_bytes(), 6 * kMiB);
+  EXPECT_EQ(get_store(1).get_committed_bytes(), 6 * kMiB);
+}
+
+TEST_F(CreditTest, CreditIsFetchedAheadAndReturnsToTheFloor) {
+  EXPECT_EQ(get_credit(1), kMiB);
+  write_chunks(0, 100, 'a');
+  EXPECT_EQ(get_node(0).get_credits().get_awaited_request_count(), 0);
+  EXPECT_LE(get_node(0).get_credits().get_request_count(), 10);
+  world.run_for(4s);
+  EXPECT_LE(get_credit(0).value_or(kThinSize), 2 * kMiB);
+  EXPECT_LE(get_credit(1).value_or(kThinSize), 2 * kMiB);
+}
+
+TEST_F(CreditTest, OverwritesSendNoRequest) {
+  write_chunks(0, 100, 'a');
+  world.run_for(4s);
+  const std::uint64_t request_count = get_node(0).get_credits().get_request_count();
+  std::vector<PendingWrite> writes;
+  writes.reserve(100);
+  for (std::uint64_t index = 0; index < 100; ++index)
+    writes.push_back(start_write(volume_, get_block(index), 'b'));
+  world.run_for(2s);
+  for (const PendingWrite& write : writes) EXPECT_EQ(*write, Status());
+  EXPECT_EQ(get_node(0).get_credits().get_request_count(), request_count);
+}
+
+TEST_F(CreditTest, DiskWhoseSizesFitGrantsTheWholeSizeWithoutAControlPlane) {
+  for (const std::size_t index : {0, 1})
+    ASSERT_TRUE(get_store(index).create_replica(kFillerId, 3 * kThinSize, "").ok());
+  ASSERT_EQ(get_store(1).get_free_bytes(), 0);
+  write_chunks(0, 1, 'a');
+  for (Server& server : servers) server.gets_leases = false;
+  write_chunks(0, kThinSize / kChunkSize, 'a');
+}
+
+class FullDiskCreditTest : public CreditTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(FullDiskCreditTest, OnlyWritesToNewChunksWait) {
+  const std::size_t full_index = GetParam();
+  write_chunks(0, 40, 'a');
+  world.run_for(4s);
+  fill_disk(full_index);
+  const std::uint64_t end_index = 40 + *get_credit(full_index) / kChunkSize;
+  write_chunks(40, end_index - 40, 'a');
+  // The new pairing knows none of the mirror's rows.
+  restart_server(full_index);
+  const PendingWrite write = start_write(volume_, get_block(end_index), 'b');
+  world.run_for(2s);
+  write_chunks(0, end_index, 'c');
+  EXPECT_EQ(read_value(volume_, get_block(0)), 'c');
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(find_replica(0)->is_paired());
+  EXPECT_TRUE(servers[0].snapshot_usage.is_waiting_for_credit());
+
+  get_store(full_index).delete_replica(kFillerId);
+  world.run_for(2s);
+  EXPECT_EQ(*write, Status());
+  EXPECT_FALSE(servers[0].snapshot_usage.is_waiting_for_credit());
+  expect_no_uncredited_write(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(EitherMember, FullDiskCreditTest, testing::Values(0, 1));
+
+TEST_F(CreditTest, RestartedMirrorOnAFullDiskStoresTheWriteThatItMissed) {
+  write_chunks(0, 1, 'a');
+  world.run_for(4s);
+  fill_disk(1);
+  world.run_for(1s);
+  const PendingWrite write = strand_write(volume_, {kMiB, 3 * kChunkSize}, 'b');
+  restart_server(1);
+  world.get_fabric().heal();
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 20s));
+  EXPECT_EQ(get_store(1).get_stored_bytes(kVolumeId), kMiB);
+  expect_no_uncredited_write(1);
+}
+
+// A catch-up would send the trim with the later write's data, and so with all of its chunks.
+TEST_F(CreditTest, ShortTrimIsDebitedAndLongTrimIsNot) {
+  write_chunks(0, 1, 'a');
+  world.run_for(4s);
+  fill_disk(1);
+  write_chunks(100, *get_credit(1) / kChunkSize, 'a');
+  std::optional<Status> long_trim;
+  std::optional<Status> short_trim;
+  volume_.write_zeros({8 * kMiB, 8 * kMiB}, [&](const Status& status) { long_trim = status; });
+  volume_.write_zeros({kMiB + kBlockSize, kMiB},
+                      [&](const Status& status) { short_trim = status; });
+  world.run_for(2s);
+  EXPECT_EQ(long_trim, Status());
+  EXPECT_EQ(short_trim, std::nullopt);
+  get_store(1).delete_replica(kFillerId);
+  world.run_for(2s);
+  EXPECT_EQ(short_trim, Status());
+}
+
+TEST_F(CreditTest, NewMirrorWithoutTheRowsOfTrimmedChunksIsDebitedForThem) {
+  write_chunks(0, 40, 'a');
+  volume_.write_zeros({0, 30 * kChunkSize}, [](const Status&) {});
+  world.run_for(1s);
+  promote_copy(/*may_overcommit=*/true);
+  ASSERT_LT(get_store(2).get_head_row_bytes(kVolumeId), get_store(0).get_head_row_bytes(kVolumeId));
+  fill_disk(2);
+  std::vector<PendingWrite> writes;
+  writes.reserve(30);
+  for (std::uint64_t index = 0; index < 30; ++index)
+    writes.push_back(start_write(volume_, get_block(index), 'b'));
+  world.run_for(2s);
+  write_chunks(30, 10, 'c');
+  EXPECT_FALSE(writes.back()->has_value());
+  expect_no_uncredited_write(2);
+}
+
+TEST_F(CreditTest, RemirrorThatMayOvercommitAlsoTakesATargetThatItFillsExactly) {
+  write_chunks(0, kThinSize / kChunkSize, 'a');
+  ASSERT_TRUE(get_store(2).create_replica(kFillerId, 3 * kThinSize, "").ok());
+  promote_copy(/*may_overcommit=*/true);
+  EXPECT_TRUE(find_replica(2) != nullptr && find_replica(2)->is_paired());
+}
+
+class ThinPromotionTest : public CreditTest {
+ protected:
+  // Node 2 gets a standby, and a member that leaves no provisioned space and stores nothing.
+  void SetUp() override {
+    write_chunks(0, 100, 'a');
+    grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+    world.run_for(5s);
+    Store& store = get_store(2);
+    ASSERT_EQ(store.get_stored_bytes(kVolumeId), 100 * kChunkSize);
+    ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes(), "").ok());
+    ASSERT_TRUE(store.set_credit(kFillerId, kMiB, /*is_overcommitted=*/false).ok());
+  }
+};
+
+TEST_F(ThinPromotionTest, NeedsPlacementsPermission) {
+  promote_copy(/*may_overcommit=*/false);
+  EXPECT_FALSE(find_replica(2) != nullptr && find_replica(2)->is_member());
+}
+
+TEST_F(ThinPromotionTest, StandbyBecomesAMemberAndIsProvisionedOnceThereIsRoom) {
+  promote_copy(/*may_overcommit=*/true);
+  ASSERT_TRUE(find_replica(2)->is_paired());
+  EXPECT_GT(servers[2].report.provisioned_bytes(), 4 * kThinSize);
+  write_chunks(100, 100, 'b');
+  get_store(2).delete_replica(kFillerId);
+  world.run_for(2s);
+  EXPECT_EQ(get_store(2).get_provisioned_bytes(), kThinSize);
+}
+
+TEST_F(ThinPromotionTest, IsRefusedWithoutRoomForTheRowsAndACredit) {
+  Store& store = get_store(2);
+  ASSERT_TRUE(store.set_credit(kFillerId, 4 * kThinSize - 26 * kMiB, false).ok());
+  promote_copy(/*may_overcommit=*/true);
+  EXPECT_FALSE(find_replica(2) != nullptr && find_replica(2)->is_member());
+}
+
+}  // namespace
+}  // namespace bulkhead
