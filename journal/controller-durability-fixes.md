@@ -1,6 +1,6 @@
-# Six wrong answers of the controller
+# Wrong answers of the controller
 
-Each was found by a review of version 0.4.0, and shown on running processes or by a unit test.
+Each was in version 0.4.0, and was shown on running processes or by a unit test.
 
 ## A fenced host was listed as attached after `rebuild accept`
 
@@ -52,3 +52,8 @@ A snapshot that a rebuild recovers without its label had the same date. Any snap
 
 A clone inherits a ceiling only if it is below the quota's. Inheriting all of them would let a tenant multiply a ceiling that an operator had raised for one volume. A restore inherits nothing:
 a tenant can edit a backup, and could as well copy the data into a blank volume, so only the quota can bound it.
+
+## A create succeeded before either member had a replica
+
+The simulator found this with shared pools. Both members had acknowledged the config while they waited for space, and two hints made the create durable. A rebuild then took the volume for deleted,
+because neither member had it. The create now needs a member that has stored it.

@@ -83,15 +83,21 @@ void HintManager::store_pair(VolumeId id, const char* action, bool needs_member,
         choose_holders(*record, kRequiredCopyCount - copy_ids.size(), copy_ids);
     auto on_stored = [=, this, record = *record](const NodeSet& stored_ids) {
       const NodeSet member_ids = collect_member_ids(record);
-      if ((!needs_member || !answers.acknowledged_ids.empty()) &&
-          is_durable(member_ids, answers, copy_ids.size() + stored_ids.size())) {
+      // A rebuild takes a volume for deleted if neither member has a replica. The members of a
+      // clone have already reported theirs.
+      const bool lacks_member =
+          needs_member &&
+          (record.has_origin() ? answers.acknowledged_ids : answers.stored_ids).empty();
+      if (!lacks_member && is_durable(member_ids, answers, copy_ids.size() + stored_ids.size())) {
         return completion({});
       }
       // A blocked call fails at once, so that it does not occupy one of the API's slots.
       const bool may_progress =
           stored_ids != holder_ids || std::ranges::any_of(member_ids, [&](NodeId member_id) {
-            return !answers.acknowledged_ids.contains(member_id) &&
-                   zone_.nodes.get_node(member_id).liveness != Liveness::kDown;
+            const NodeState& member = zone_.nodes.get_node(member_id);
+            return member.liveness != Liveness::kDown &&
+                   (!answers.acknowledged_ids.contains(member_id) ||
+                    (lacks_member && member.is_awaiting_space));
           });
       if (!may_progress || runtime_.get_time() >= deadline) {
         unstored_ids_.insert(id);

@@ -500,5 +500,17 @@ TEST_F(HintTest, AcceptedRebuildDoesNotNameAFencedHost) {
   EXPECT_FALSE(get_volume("v").is_attached());
 }
 
+TEST_F(HintTest, CreateIsPendingUntilAMemberHasItsReplica) {
+  constexpr char kCreate[] = "idempotency_key: 'c' create_volume {name: 'w' size_bytes: 4096}";
+  const VolumeId id(call_for_volume(kCreate).config().volume_id());
+  for (const NodeId node_id : {NodeId(1), NodeId(2)})
+    get_node(node_id).set_condition(id, pb::ReplicaCondition::UNUSABLE);
+  world_.run_for(1s);
+  EXPECT_EQ(get_reason(call(kCreate).status()), pb::Error::OPERATION_PENDING);
+  get_node(NodeId(1)).set_condition(id, pb::ReplicaCondition::LONE);
+  world_.run_for(1s);
+  EXPECT_EQ(get_code(kCreate), StatusCode::kOk);
+}
+
 }  // namespace
 }  // namespace bulkhead
