@@ -20,7 +20,6 @@ PlacementSession::PlacementSession(Runtime& runtime, Network& network, LeaderOpt
       clients_(clients),
       description_(std::move(description)),
       handlers_(std::move(handlers)),
-      started_at_(runtime.get_time()),
       encoder_(runtime.get_wall_time().time_since_epoch().count() | 1),
       reports_(runtime, store.get_node_id(), kReportInterval, kSustainedReportRate,
                [this](std::uint64_t number) { send_report(number); }),
@@ -131,7 +130,6 @@ void PlacementSession::send_report(std::uint64_t number) {
   report.set_pending_write_bytes(store_.get_pending_bytes());
   if (round_trip_) report.set_round_trip_ms(to_milliseconds(*round_trip_));
   report.set_applied_grants_number(applied_grants_number_);
-  report.set_uptime_ms(to_milliseconds(now - started_at_));
   if (std::exchange(is_first_report_, false)) *report.mutable_description() = description_;
   handlers_.fill_report(report);
   if (handlers_.get_feature_level() >= FeatureLevel::kLevel4) encoder_.enable_changes();

@@ -74,7 +74,6 @@ class PlacementSession {
   const ClientService& clients_;
   pb::NodeDescription description_;
   Handlers handlers_;
-  Time started_at_;
 
   std::map<PairId, Urgency> degraded_replicas_;
   absl::flat_hash_map<PairId, std::uint64_t> member_sizes_;
