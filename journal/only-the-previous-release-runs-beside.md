@@ -1,7 +1,7 @@
 # Only the previous release runs beside this one
 
 **Problem.** About 75 branches let servers, controllers and agents run beside 0.2.0 and 0.3.0. Each kept a weaker guarantee alive, and
-five of the README's known issues were their wrong results. Most unit tests of the server also ran at feature level 1, which no new zone has.
+they caused about a quarter of the README's known issues, including wrong results. Most unit tests of the server also ran at feature level 1, which no new zone has.
 
 **Options.**
 
@@ -35,6 +35,9 @@ led an old zone for a moment, and `etcd migrate` saw its renewal and refused. No
 
 **What the newest level showed.** Five tests of the server failed when their default changed from level 1 or 2, because they asserted refusals that level 3 does not make. One had hidden a stall of 0.4.0:
 a former member without space beside its snapshots was copied again and again, 88 MB for a volume of 4 MiB in 5 s.
+
+**Upgrades under load.** Four runs of the independent checker upgraded a zone from 0.4.0 in a random order, with bit rot, promotions, old disks, snapshots, migrations, segments and losses of
+etcd between the steps, and found no violation. Two earlier runs stopped in the harness, which had started 0.4.0 on a converted disk.
 
 ## Fixtures
 
