@@ -127,6 +127,12 @@ std::string format_kept_copies(const json& volume, const json& copies) {
                         copy.value("is_set_aside", false) ? "has set aside" : "keeps",
                         format_field(copy, "member_epoch"), format_field(copy, "last_sequence"),
                         describe_kept_copy(copy));
+    if (copy.value("is_set_aside", false) &&
+        (copy.at("server") == volume.at("primary") || copy.at("server") == volume.at("mirror"))) {
+      text +=
+          "  Writes take space twice while that copy lasts, and wait if its server is full. Free\n"
+          "  space there, or export the copy and run `bulkhead volume discard-copy`.\n";
+    }
     if (const int count = copy.value("hidden_copy_count", 0); count > 0) {
       text += fmt::format("  Copies that it has set aside, and lists after this one: {}.\n", count);
     }

@@ -85,9 +85,14 @@ void SnapshotReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
 void SnapshotReporter::add_usages(pb::Heartbeat& heartbeat) {
   const absl::btree_set<PairId> waiting_ids = credits_.list_waiting_ids();
   for (const PairId id : waiting_ids) sent_usages_.try_emplace(id);
+  // A retained image pins space like a snapshot.
+  const RetainedImages::Images& images = replicas_.get_images().get_images();
+  for (const auto& [id, pair_images] : images) sent_usages_.try_emplace(id);
   for (auto& [id, usage] : sent_usages_) {
     pb::SnapshotUsage current;
     current.set_is_waiting_for_credit(waiting_ids.contains(id));
+    current.set_is_waiting_for_space((reports_.contains(id) || images.contains(id)) &&
+                                     space_.is_waiting_for_space(id));
     if (reports_.contains(id) && replicas_.find_replica(id) != nullptr) {
       const SnapshotSizes sizes = store_.compute_snapshot_sizes(id);
       current.set_pinned_bytes(sizes.copy_pinned_bytes);
@@ -95,7 +100,6 @@ void SnapshotReporter::add_usages(pb::Heartbeat& heartbeat) {
       if (std::ranges::none_of(reports_.at(id).snapshots(), &pb::HeldSnapshot::is_partial))
         current.set_held_bytes(sizes.held_bytes);
       current.set_unshared_bytes(sizes.unshared_bytes);
-      current.set_is_waiting_for_space(space_.is_waiting_for_space(id));
     }
     if (usage.SerializeAsString() == current.SerializeAsString()) continue;
     usage = current;
@@ -103,7 +107,8 @@ void SnapshotReporter::add_usages(pb::Heartbeat& heartbeat) {
     *heartbeat.add_snapshot_usages() = std::move(current);
   }
   std::erase_if(sent_usages_, [&](const auto& entry) {
-    return !reports_.contains(entry.first) && !waiting_ids.contains(entry.first);
+    return !reports_.contains(entry.first) && !waiting_ids.contains(entry.first) &&
+           !images.contains(entry.first);
   });
 }
 

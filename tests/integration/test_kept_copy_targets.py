@@ -251,7 +251,11 @@ def test_kept_copy_without_space_beside_it_is_forecast_and_explained(start_clust
         forecast = json.loads(result.stdout or "{}")
         return forecast.get("written_count") and not forecast["unavailable_count"] and result
 
-    assert wait_until(get_forecast, "the forecast has the volume", 60).returncode != 0
+    # Placement hears of the copies' writes a moment after the controller.
+    wait_until(lambda: (result := get_forecast()) and result.returncode != 0,
+               "the forecast refuses the stop", 60)
+    for _ in repeat_for(2):
+        assert wait_until(get_forecast, "the forecast has the volume", 60).returncode != 0
     cluster.kill_processes(mirror)
     cookie = start_write(handle, NEW_BLOCK, 0)
 

@@ -699,6 +699,28 @@ TEST_F(UnidentifiedBlockTest, IsRetainedBeforeAnErrorMarkerReplacesIt) {
   EXPECT_EQ(read_image_block(2), std::nullopt);
 }
 
+TEST_F(UnidentifiedBlockTest, WriteThatWaitsForTheSpaceOfAnImageIsReported) {
+  const ByteRange shared_block{3 * kChunkSize, kBlockSize};
+  ASSERT_TRUE(write_value(writer_, shared_block, 's'));
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(5s);
+  servers[0].grants.clear_copies();
+  lose_block_and_checksum();
+  remirror(0, 2);
+  commit_epoch(2, 0, {0, 2});
+  world.run_for(1s);
+  Store& store = *servers[2].shard->get_store();
+  ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes(), "").ok());
+  const auto write = start_write(writer_, shared_block, 't');
+  world.run_for(3s);
+  ASSERT_FALSE(write->has_value());
+  EXPECT_TRUE(servers[2].snapshot_usage.is_waiting_for_space());
+  discard_image(2);
+  EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 5s));
+  world.run_for(1s);
+  EXPECT_FALSE(servers[2].snapshot_usage.is_waiting_for_space());
+}
+
 TEST_F(UnidentifiedBlockTest, StaysRetainedIfThePairRejoinsWithTheBadBlock) {
   lose_block_and_checksum();
   world.run_for(2s);
