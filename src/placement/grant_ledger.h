@@ -96,6 +96,8 @@ class GrantLedger {
   [[nodiscard]] bool is_version_applied(NodeIndex source) const {
     return accounts_[source].applied_number >= accounts_[source].version_number;
   }
+  // The grants of the last plan that are below their planned rates.
+  [[nodiscard]] std::size_t get_pending_raise_count() const { return pending_raises_.size(); }
   [[nodiscard]] std::uint64_t get_granted_rate() const { return granted_rate_; }
   [[nodiscard]] std::uint64_t get_inbound_rate(NodeIndex link) const {
     return link < accounts_.size() ? accounts_[link].inbound_rate : 0;

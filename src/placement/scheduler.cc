@@ -20,6 +20,9 @@ constexpr double kFigureRate = 50'000;
 // A degraded pair counts as this many entries, so that figures wait for the end of a storm.
 constexpr std::size_t kFiguresPerDegradedPair = 64;
 
+// Periodic work that has just changed nearly nothing is repeated this many times more slowly.
+constexpr std::size_t kQuietFactor = 6;
+
 // The rest of a report still shows that the node is up, and what it has confirmed.
 pb::NodeReport remove_changes(pb::NodeReport report) {
   report.clear_inventory();
@@ -301,7 +304,10 @@ void Scheduler::plan_copies(bool includes_background, Time now) {
   if (!slice) return;
   next_slice_.index = (slice->index + 1) % slice->count;
   is_plan_outdated_ = next_slice_.index != 0;
-  next_plan_at_ = now + get_work_interval(planner_.get_pass_cost());
+  const bool is_quiet = slice->count > 1 &&
+                        queue_.get_size() == queue_.get_demand().standby_count &&
+                        ledger_.get_pending_raise_count() < planner_.get_pass_cost() / 100;
+  next_plan_at_ = now + get_work_interval(planner_.get_pass_cost() * (is_quiet ? kQuietFactor : 1));
 }
 
 // A pass over a slice of the standbys is long, and therefore rare. Waiting writers get
@@ -336,6 +342,7 @@ void Scheduler::plan_moves(Time now) {
 // What depends on every inventory is decided a few nodes at a time.
 void Scheduler::sweep_nodes(Time now) {
   if (swept_count_ == 0) next_sweep_at_ = now + kInventoryTimeout;
+  const std::uint64_t update_count = queue_.get_update_count();
   std::size_t item_count = 0;
   while (swept_count_ < zone_.get_nodes().size() && item_count < kMaxItemsPerTurn) {
     Node& node = zone_.get_node(swept_count_++);
@@ -346,12 +353,16 @@ void Scheduler::sweep_nodes(Time now) {
     item_count += spreader_.spread_pairs(node, now);
     rebalancer_.balance_primaries(node, now);
   }
-  next_sweep_step_at_ = now + get_work_interval(item_count);
+  // The first sweep only surveys for the second, and in a storm the writers need the processor.
+  const bool is_unhurried = (has_swept_ && queue_.get_update_count() == update_count) ||
+                            queue_.get_demand().waiting_writer_count > kMaxItemsPerTurn;
+  next_sweep_step_at_ = now + get_work_interval(item_count * (is_unhurried ? kQuietFactor : 1));
   if (swept_count_ == zone_.get_nodes().size()) finish_sweep(now);
 }
 
 void Scheduler::finish_sweep(Time now) {
   swept_count_ = 0;
+  has_swept_ = true;
   if (standbys_.finish_sweep()) return;
   next_sweep_step_at_ = std::max(next_sweep_step_at_, next_sweep_at_);
   if (limits_.zone_peak_rate == 0) return;

@@ -137,6 +137,7 @@ class Scheduler {
   Time next_sweep_step_at_;
   Time next_sweep_at_;
   NodeIndex swept_count_ = 0;
+  bool has_swept_ = false;
   StandbySlice next_slice_;
   Time next_plan_at_;
   Time next_foreground_plan_at_;
