@@ -10,6 +10,16 @@ constexpr Duration kConfirmationDelay = std::chrono::milliseconds(200);
 // Much shorter than the timeout of TCP keepalive.
 constexpr Duration kSessionTimeout = std::chrono::seconds(10);
 constexpr std::size_t kMaxUnsentBytesPerNode = kMiB;
+// A storm's reports take seconds, in which the leader must renew its term and plan.
+constexpr std::size_t kMaxEntriesPerTurn = kMaxItemsPerTurn / 2;
+// Four seconds of a node's reports in a storm. It bounds the memory of a backlog.
+constexpr std::size_t kMaxPendingReportCount = 128;
+
+std::size_t count_entries(const pb::NodeReport& report) {
+  return 1 + report.degraded_replicas_size() + report.copies_size() + report.candidates_size() +
+         report.inventory().replicas_size() + report.changes().removed_degraded_ids_size() +
+         report.changes().removed_copy_ids_size();
+}
 
 // Gives `report` the lists that it omits and that the unapplied `previous` has.
 void carry_over_lists(pb::NodeReport& previous, pb::NodeReport& report) {
@@ -70,15 +80,19 @@ void NodeSessions::handle_frame(SessionId id, const Frame& frame) {
   session.unconfirmed_receipt = {report.number(), session.active_at};
   schedule_confirmation(session.confirmed_receipt ? kConfirmationDelay : Duration::zero());
 
-  if (!session.pending_report) {
-    pending_session_ids_.push_back(id);
-  } else if (report.has_changes() || session.pending_report->has_changes() ||
-             session.pending_report->is_full()) {
-    apply_pending_report(session, session.active_at);
-  } else if (!report.is_full()) {
-    carry_over_lists(*session.pending_report, report);
+  if (session.pending_reports.empty()) {
+    pending_sessions_.emplace_back(id, session.active_at);
+  } else if (pb::NodeReport& previous = session.pending_reports.back();
+             !report.has_changes() && !report.is_full() && !previous.has_changes() &&
+             !previous.is_full()) {
+    carry_over_lists(previous, report);
+    session.pending_reports.pop_back();
   }
-  session.pending_report = std::move(report);
+  // No answer may precede the first report, which can begin another stream.
+  const bool is_due = (report.has_description() && report.stream_id() != 0) ||
+                      session.pending_reports.size() >= kMaxPendingReportCount;
+  session.pending_reports.push_back(std::move(report));
+  if (is_due) apply_pending_reports(session, session.active_at);
   request_run();
 }
 
@@ -105,26 +119,34 @@ void NodeSessions::request_run() {
   run_timer_.start(Duration::zero(), [this] { run_scheduler(); });
 }
 
-void NodeSessions::apply_pending_report(Session& session, Time now) {
-  scheduler_.handle_report(*session.node, *session.pending_report, now);
-  session.pending_report.reset();
+std::size_t NodeSessions::apply_pending_reports(Session& session, Time now) {
+  std::size_t entry_count = 0;
+  for (const pb::NodeReport& report : std::exchange(session.pending_reports, {})) {
+    scheduler_.handle_report(*session.node, report, now);
+    entry_count += count_entries(report);
+  }
   if (!scheduler_.get_zone().get_node(*session.node).is_registered) directory_.request_refresh();
+  return entry_count;
 }
 
 void NodeSessions::run_scheduler() {
   is_run_requested_ = false;
   const Time now = runtime_.get_time();
-  for (const SessionId id : std::exchange(pending_session_ids_, {})) {
-    Session* session = find_session(id);
-    if (session != nullptr) apply_pending_report(*session, now);
+  for (std::size_t count = 0; count < kMaxEntriesPerTurn && !pending_sessions_.empty();) {
+    Session* session = find_session(pending_sessions_.front().first);
+    pending_sessions_.pop_front();
+    if (session != nullptr) count += apply_pending_reports(*session, now);
   }
-  const Time next_time = scheduler_.advance(now, network_.get_receive_delay());
+  const bool has_backlog = !pending_sessions_.empty();
+  const Duration backlog = has_backlog ? now - pending_sessions_.front().second : Duration::zero();
+  const Time next_time = scheduler_.advance(now, network_.get_receive_delay() + backlog);
   for (const NodeIndex node : scheduler_.take_changed_nodes()) {
     const auto id = session_ids_.find(node);
     if (id != session_ids_.end()) send_grants(sessions_.at(id->second));
   }
   // Never zero, so that the loop sends and receives between runs.
-  const Duration delay = std::max(next_time - runtime_.get_time(), Duration(1000));
+  const Duration delay =
+      std::max(has_backlog ? Duration::zero() : next_time - runtime_.get_time(), Duration(1000));
   run_timer_.start(delay, [this] { run_scheduler(); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -40,7 +41,7 @@ class NodeSessions {
     NodeId node_id;
     std::optional<NodeIndex> node;
     // Of a backlog of whole lists, only the last is applied.
-    std::optional<pb::NodeReport> pending_report;
+    std::vector<pb::NodeReport> pending_reports;
     std::optional<Receipt> unconfirmed_receipt;
     std::optional<Receipt> confirmed_receipt;
   };
@@ -48,7 +49,8 @@ class NodeSessions {
   void handle_frame(SessionId id, const Frame& frame);
   void close_session(SessionId id);
   void close_silent_sessions();
-  void apply_pending_report(Session& session, Time now);
+  // Returns the number of their entries.
+  std::size_t apply_pending_reports(Session& session, Time now);
   void run_scheduler();
   void schedule_confirmation(Duration delay);
   void confirm_reports();
@@ -63,7 +65,8 @@ class NodeSessions {
   std::map<SessionId, Session> sessions_;
   absl::flat_hash_map<NodeIndex, SessionId> session_ids_;
   SessionId last_session_id_ = 0;
-  std::vector<SessionId> pending_session_ids_;
+  // With the arrival of the first pending report.
+  std::deque<std::pair<SessionId, Time>> pending_sessions_;
   std::vector<SessionId> unconfirmed_session_ids_;
   bool is_run_requested_ = false;
   Time confirm_at_;

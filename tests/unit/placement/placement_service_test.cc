@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/injected_bug.h"
+#include "placement/scheduler.h"
 #include "protocol/node_record.pb.h"
 #include "protocol/recovery.pb.h"
 #include "protocol/rpc_client.h"
@@ -192,6 +193,31 @@ class PlacementServiceTest : public testing::Test {
   Caller controller_{world_, {Role::kController, "a", "controller"}};
   Caller api_{world_, {Role::kApi, "", "api"}};
 };
+
+TEST_F(PlacementServiceTest, BacklogOfReportsIsAppliedOverSeveralTurns) {
+  constexpr std::uint64_t kPairsPerNode = 11'000;
+  start_zone();
+  // The reports wait in the sockets, and then arrive together.
+  instances_[0]->process.pause();
+  std::uint64_t pair_count = 0;
+  for (FakeNode& node : nodes_) {
+    for (std::uint64_t index = 0; index < kPairsPerNode; ++index) {
+      pb::ReplicaReport& replica = *node.get_report().add_degraded_replicas();
+      replica.set_volume_id(++pair_count);
+      replica.set_peer_node_id(kDeadNode);
+    }
+    node.send_report();
+  }
+  world_.run_for(milliseconds(100));
+  instances_[0]->process.resume();
+  const auto count_tasks = [this] {
+    return instances_[0]->service.find_scheduler()->get_queue().get_size();
+  };
+  ASSERT_TRUE(world_.run_until([&] { return count_tasks() > 0; }));
+  EXPECT_LT(count_tasks(), pair_count);
+  world_.run_for(milliseconds(50));
+  EXPECT_EQ(count_tasks(), pair_count);
+}
 
 TEST_F(PlacementServiceTest, StandbyReplacesALeaderThatNoServerReaches) {
   start_zone();
