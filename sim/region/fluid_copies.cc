@@ -62,6 +62,7 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
     }
     copy.granted_rate = grant.bytes_per_second();
     copy.purpose = grant.purpose();
+    copy.may_overcommit = grant.may_overcommit();
     if (is_new || restarts) schedule_copy_event(server, id, kSetupTime, &FluidZone::begin_copy);
     if (is_new || is_changed) update_copy(server, id);
   }
@@ -82,7 +83,8 @@ void FluidZone::begin_copy(std::size_t source, PairId id) {
   }
   if (target.pair_ids.contains(id)) {
     copy.state = pb::CopyReport::TARGET_REFUSED;
-  } else if (!prepare_candidate(copy.target, id, copy.purpose == pb::CopyGrant::STANDBY)) {
+  } else if (!prepare_candidate(copy.target, id, copy.purpose == pb::CopyGrant::STANDBY,
+                                copy.may_overcommit)) {
     copy.state = pb::CopyReport::TARGET_FULL;
   } else {
     const auto candidate = target.candidates.find(id);
@@ -111,21 +113,43 @@ void FluidZone::begin_copy(std::size_t source, PairId id) {
 }
 
 // Placement evicts standbys before a node is full, so the model's servers evict none.
-bool FluidZone::prepare_candidate(std::size_t server, PairId id, bool is_standby) {
+bool FluidZone::prepare_candidate(std::size_t server, PairId id, bool is_standby,
+                                  bool may_overcommit) {
   Server& state = servers_[server];
   const FluidVolume& volume = get_volume(id);
   const auto existing = state.candidates.find(id);
   const bool was_reserved = existing != state.candidates.end() && existing->second.is_reserved;
-  const std::uint64_t other_bytes =
-      state.provisioned_bytes - (was_reserved ? volume.size_bytes : 0);
-  if (other_bytes + volume.size_bytes > descriptions_[server].capacity_bytes()) return false;
+  const bool is_reserved = !is_standby || volume.rules.standby() == pb::PlacementRules::RESERVED;
+  const bool has_room =
+      was_reserved ||
+      state.provisioned_bytes + volume.size_bytes <= descriptions_[server].capacity_bytes() ||
+      (options_.is_thin &&
+       (!is_reserved || (may_overcommit && volume.stored_bytes <= get_thin_room(server))));
+  if (!has_room) return false;
   Candidate& candidate =
       state.candidates.try_emplace(id, Candidate{static_cast<double>(volume.stored_bytes)})
           .first->second;
   candidate.is_standby = is_standby;
-  candidate.is_reserved = !is_standby || volume.rules.standby() == pb::PlacementRules::RESERVED;
-  state.provisioned_bytes = other_bytes + (candidate.is_reserved ? volume.size_bytes : 0);
+  candidate.is_reserved = is_reserved;
+  if (was_reserved) refund_space(server, id);
+  if (is_reserved) charge_space(server, id);
   return true;
+}
+
+void FluidZone::charge_space(std::size_t server, PairId id) {
+  servers_[server].provisioned_bytes += get_volume(id).size_bytes;
+  servers_[server].stored_bytes += get_volume(id).stored_bytes;
+}
+
+void FluidZone::refund_space(std::size_t server, PairId id) {
+  servers_[server].provisioned_bytes -= get_volume(id).size_bytes;
+  servers_[server].stored_bytes -= get_volume(id).stored_bytes;
+}
+
+// A real server admits no thin member into its last 4%.
+std::uint64_t FluidZone::get_thin_room(std::size_t server) const {
+  return subtract_saturating(descriptions_[server].capacity_bytes() / 100 * 96,
+                             servers_[server].stored_bytes);
 }
 
 void FluidZone::complete_standbys() {
@@ -237,7 +261,8 @@ void FluidZone::commit_cutover(std::size_t source, PairId id) {
   servers_[copy.target].candidates.erase(id);
   servers_[copy.target].pair_ids.insert(id);
   servers_[copy.replaced].pair_ids.erase(id);
-  servers_[copy.replaced].provisioned_bytes -= volume.size_bytes + volume.pinned_bytes;
+  refund_space(copy.replaced, id);
+  servers_[copy.replaced].provisioned_bytes -= volume.pinned_bytes;
   servers_[copy.target].provisioned_bytes += volume.pinned_bytes;
   if (servers_[copy.replaced].copies.contains(id)) end_copy(copy.replaced, id);
   for (const std::size_t server : {source, copy.target, copy.replaced})
@@ -262,7 +287,7 @@ void FluidZone::end_copy(std::size_t source, PairId id) {
 void FluidZone::remove_candidate(std::size_t server, PairId id) {
   const auto entry = servers_[server].candidates.extract(id);
   if (!entry) return;
-  if (entry.mapped().is_reserved) servers_[server].provisioned_bytes -= get_volume(id).size_bytes;
+  if (entry.mapped().is_reserved) refund_space(server, id);
   for (const std::size_t member : get_volume(id).members) {
     if (servers_[member].copies.contains(id)) update_copy(member, id);
   }

@@ -62,7 +62,10 @@ void FluidZone::send_report(std::size_t server) {
   report.set_is_snapshot_space_low(options_.has_snapshots &&
                                    state.provisioned_bytes >
                                        descriptions_[server].capacity_bytes() / 100 * 96);
-  report.set_unwritten_bytes(state.unwritten_bytes);
+  report.set_unwritten_bytes(
+      subtract_saturating(std::min(state.provisioned_bytes, descriptions_[server].capacity_bytes()),
+                          state.stored_bytes));
+  if (options_.is_thin) report.set_thin_room_bytes(get_thin_room(server));
   const auto list_pair_ids = [&] {
     std::vector<PairId> ids(state.pair_ids.begin(), state.pair_ids.end());
     for (const auto& [id, removed_at] : state.cached_copies) ids.push_back(id);
@@ -99,12 +102,7 @@ void FluidZone::mark_changed_pairs(std::size_t server) {
   if (!state.is_inventory_outdated || now_ - state.inventory_at < kChangedInventoryInterval) return;
   state.is_inventory_outdated = false;
   state.inventory_at = now_;
-  state.unwritten_bytes = 0;
   std::vector<PairId> ids(state.pair_ids.begin(), state.pair_ids.end());
-  for (const PairId id : ids) {
-    state.unwritten_bytes +=
-        subtract_saturating(get_volume(id).size_bytes, get_volume(id).stored_bytes);
-  }
   for (const auto& [id, removed_at] : state.cached_copies) ids.push_back(id);
   mark_list(state.marked_inventory_ids, std::move(ids), &ReportEncoder::mark_changed);
 }

@@ -69,7 +69,14 @@ void FluidZone::set_placement_up(bool is_up) {
 }
 
 void FluidZone::set_stored_bytes(PairId id, std::uint64_t stored_bytes) {
-  volumes_[id - 1].stored_bytes = stored_bytes;
+  const std::uint64_t previous_bytes = std::exchange(volumes_[id - 1].stored_bytes, stored_bytes);
+  for (Server& server : servers_) {
+    const auto candidate = server.candidates.find(id);
+    if (server.pair_ids.contains(id) ||
+        (candidate != server.candidates.end() && candidate->second.is_reserved)) {
+      server.stored_bytes += stored_bytes - previous_bytes;
+    }
+  }
   for (const std::size_t member : get_volume(id).members) mark_inventory_changed(member);
 }
 
@@ -91,7 +98,8 @@ Result<PairId> FluidZone::create_volume(const FluidVolume& volume) {
   volumes_.back().members = {placed.primary_node_id() - 1, placed.mirror_node_id() - 1};
   for (const std::size_t member : volumes_.back().members) {
     servers_[member].pair_ids.insert(PairId(request.volume_id()));
-    servers_[member].provisioned_bytes += volume.size_bytes + volume.pinned_bytes;
+    charge_space(member, PairId(request.volume_id()));
+    servers_[member].provisioned_bytes += volume.pinned_bytes;
     servers_[member].is_inventory_outdated = true;
   }
   return PairId(request.volume_id());

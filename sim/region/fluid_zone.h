@@ -29,6 +29,8 @@ struct ZoneOptions {
   std::size_t nodes_per_server = 1;  // `server_count` and the two figures above are then of nodes.
   // Whether the servers say that a relay may serve their writers. None ever does in this model.
   bool is_relay_possible = false;
+  // Whether members hold only their data, as from feature level 4, or else reserve their size.
+  bool is_thin = false;
   bool has_snapshots = false;  // A nearly full server then reports low space.
   // The controller commits this many failovers and cutovers a second, in turn. 0 is no limit.
   double commits_per_second = 0;
@@ -77,6 +79,7 @@ class FluidZone {
     pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;
     pb::CopyReport::State state = pb::CopyReport::COPYING;
     bool has_begun = false;
+    bool may_overcommit = false;
     std::uint64_t granted_rate = 0;
     double wire_rate = 0;
     Time updated_at;
@@ -95,7 +98,7 @@ class FluidZone {
     bool is_slow = false;
     std::optional<Time> restarted_at;
     std::uint64_t provisioned_bytes = 0;  // Of members and reserved candidates.
-    std::uint64_t unwritten_bytes = 0;    // Of members, as of the last inventory.
+    std::uint64_t stored_bytes = 0;       // Likewise, once the candidates are complete.
     absl::btree_set<PairId> pair_ids;
     absl::btree_set<PairId> degraded_volume_ids;
     std::map<PairId, Copy> copies;
@@ -222,7 +225,12 @@ class FluidZone {
   void end_copy(std::size_t source, PairId id);
   void commit_cutover(std::size_t source, PairId id);
   // Returns false if the server lacks the space.
-  bool prepare_candidate(std::size_t server, PairId id, bool is_standby);
+  bool prepare_candidate(std::size_t server, PairId id, bool is_standby,
+                         bool may_overcommit = false);
+  // Adds the volume to the server's provisioned and stored bytes, or takes it off them.
+  void charge_space(std::size_t server, PairId id);
+  void refund_space(std::size_t server, PairId id);
+  [[nodiscard]] std::uint64_t get_thin_room(std::size_t server) const;
   void remove_candidate(std::size_t server, PairId id);
   void schedule_copy_event(std::size_t source, PairId id, Duration delay,
                            void (FluidZone::*handler)(std::size_t, PairId));

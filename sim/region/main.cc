@@ -77,6 +77,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--jobs", options.job_count, "Failures that run at once")
       ->check(CLI::Range(1, 256));
   app.add_option("--standby", settings.is_standby_enabled);
+  app.add_option("--thin", options.zone.is_thin, "Otherwise members reserve their size");
   app.add_option("--relay-possible", options.zone.is_relay_possible);
   app.add_option("--shortest-first", policy.is_shortest_first);
   app.add_option("--writer-first", policy.is_writer_first);

@@ -338,6 +338,10 @@ class Scenario {
     figures["bytes_after_return"] = zone_->get_meter().get_total_bytes() - bytes;
     figures["final_standby_count"] = static_cast<double>(get_status().standby_count());
     count_shared_domains("final_");
+    figures["final_overcommitted_count"] = static_cast<double>(
+        std::ranges::count_if(zone_->get_servers(), [&](const FluidZone::Server& server) {
+          return server.provisioned_bytes > options_.zone.server_capacity;
+        }));
   }
 
   // Placement's own counts, of the pairs and of the standbys.
@@ -580,7 +584,8 @@ class Scenario {
           static_cast<double>(budget_uses_.size());
     }
     if (std::ranges::any_of(zone_->get_servers(), [&](const FluidZone::Server& server) {
-          return server.provisioned_bytes > options_.zone.server_capacity;
+          return (options_.zone.is_thin ? server.stored_bytes : server.provisioned_bytes) >
+                 options_.zone.server_capacity;
         })) {
       add_violation("a server holds more than its capacity");
     }

@@ -13,7 +13,7 @@ namespace bulkhead::region {
 // Zones share nothing, so the other two do not affect a scenario.
 struct ScenarioOptions {
   std::string name = "server-failure";
-  ZoneOptions zone{.server_count = 600, .servers_per_rack = 20};
+  ZoneOptions zone{.server_count = 600, .servers_per_rack = 20, .is_thin = true};
   std::size_t volume_count = 140'000;
   // Sizes are log-normal, up to 1 TB; equal if `size_sigma` is 0.
   double mean_volume_bytes = 4.8e9;

@@ -58,30 +58,35 @@ TEST(ScenarioTest, HalfWrittenZoneStallsItsWritersForAtMostOneAndAHalfSeconds) {
   EXPECT_GE(result.figures.at("accurate_forecast_share"), 0.99);
 }
 
-TEST(ScenarioTest, DomainLossIsShortOnlyWithDomainsAndStandbys) {
-  // The survivors have room for the lost members' sizes.
+TEST(ScenarioTest, DomainLossIsShortOnlyWithDomainsStandbysAndThinMembers) {
   ScenarioOptions options{.name = "domain-loss",
                           .zone = {.server_count = 60,
                                    .servers_per_rack = 4,
                                    .domain_count = 3,
-                                   .commits_per_second = 1000},
-                          .volume_count = 3000,
-                          .size_sigma = 1,
-                          .fill_fraction = 0.5,
+                                   .commits_per_second = 400},
+                          .volume_count = 1200,
+                          .size_sigma = 0.5,
+                          .written_fraction = 0.5,
                           .writer_fraction = 1,
                           .warm_up = std::chrono::seconds(30),
                           .is_warm_up_instant = true,
                           .outage = std::chrono::seconds(60)};
+  options.zone.is_thin = true;
   options.zone.settings.standby_threshold_bytes = 1;
   const ScenarioResult result = run_scenario(options).value();
   EXPECT_THAT(result.violations, testing::IsEmpty());
-  // 1000 failovers and 2000 cutovers take 3 s.
+  // 400 failovers and 800 cutovers take 3 s.
   EXPECT_THAT(result.figures.at("stall_p99"), testing::AllOf(testing::Gt(3), testing::Lt(5)));
-  EXPECT_EQ(result.figures.at("final_standby_count"), 3000);
+  EXPECT_EQ(result.figures.at("final_overcommitted_count"), 0);
+  // A pair has none while it is being rebalanced.
+  EXPECT_GT(result.figures.at("final_standby_count"), 0.99 * result.figures.at("standby_count"));
   EXPECT_EQ(result.figures.at("final_shared_domain_standby_count"), 0);
 
   ScenarioOptions control = options;
   control.zone.settings.is_standby_enabled = false;
+  EXPECT_GT(run_scenario(control)->figures.at("stall_p99"), 50);
+  control = options;
+  control.zone.is_thin = false;
   EXPECT_GT(run_scenario(control)->figures.at("stall_p99"), 50);
   options.zone.domain_count = 0;
   EXPECT_THAT(run_scenario(options)->violations,
