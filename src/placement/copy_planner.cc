@@ -8,7 +8,6 @@
 #include "placement/rates.h"
 #include "placement/rebalancer.h"
 #include "placement/saturating.h"
-#include "protocol/credit_limits.h"
 
 namespace bulkhead::placement {
 namespace {
@@ -67,9 +66,8 @@ bool may_overcommit(const Task& task, const Node& node) {
           task.estimate_missing_bytes(node) <= task.stored_bytes / kCurrentCopyDivisor);
 }
 
-// The data and one credit.
 std::uint64_t get_thin_bytes(const Task& task) {
-  return std::min(task.size_bytes, task.stored_bytes + get_credit_floor(task.size_bytes));
+  return placement::get_thin_bytes(task.size_bytes, task.stored_bytes);
 }
 
 bool has_room(const Task& task, const Node& node) {

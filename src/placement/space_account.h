@@ -8,9 +8,15 @@
 #include "common/saturating.h"
 #include "common/types.h"
 #include "placement/timing.h"
+#include "protocol/credit_limits.h"
 #include "protocol/recovery.pb.h"
 
 namespace bulkhead::placement {
+
+// The physical space of a thin member: its data and one credit.
+inline std::uint64_t get_thin_bytes(std::uint64_t size_bytes, std::uint64_t stored_bytes) {
+  return std::min(size_bytes, stored_bytes + get_credit_floor(size_bytes));
+}
 
 // One node's space: what it last reported, plus what was promised and is not yet in a report.
 // Reservations are soft, and end with the leader's term. The controller refuses a create or a

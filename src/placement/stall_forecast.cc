@@ -64,6 +64,7 @@ class TargetFinder {
       }
       const bool is_indexed = free_index_->erase({get_free_bytes(node), index}) > 0;
       reserved_bytes_[index] += needed_bytes;
+      thin_bytes_[index] += get_thin_bytes(replica.size_bytes, replica.stored_bytes);
       if (is_indexed) free_index_->emplace(get_free_bytes(node), index);
     }
   }
@@ -79,14 +80,25 @@ class TargetFinder {
   [[nodiscard]] bool is_usable(const Node& node, const ReportedReplica& replica) const {
     return node.is_in_service() && node.rack != zone_.get_node(replica.peer).rack &&
            !failed_servers_.contains(node.server) &&
-           node.get_room_for(replica.pair_id) >= replica.size_bytes + get_reserved_bytes(node);
+           (node.get_room_for(replica.pair_id) >= replica.size_bytes + get_reserved_bytes(node) ||
+            can_promote_thin(node, replica));
+  }
+  // Recovery also overcommits a node without a copy, as its last resort. The forecast does not
+  // count on that.
+  [[nodiscard]] bool can_promote_thin(const Node& node, const ReportedReplica& replica) const {
+    const auto taken = thin_bytes_.find(node.index);
+    return node.find_copy(replica.pair_id) != nullptr &&
+           node.space.get_thin_room_bytes() >=
+               get_thin_bytes(replica.size_bytes, replica.stored_bytes) +
+                   (taken != thin_bytes_.end() ? taken->second : 0);
   }
 
   const Scheduler& scheduler_;
   const ZoneMap& zone_;
   const ServerSet& failed_servers_;
   absl::flat_hash_map<NodeIndex, std::uint64_t> reserved_bytes_;
-  std::optional<ZoneMap::FreeIndex> free_index_;  // The zone's, less `reserved_bytes_`.
+  absl::flat_hash_map<NodeIndex, std::uint64_t> thin_bytes_;  // Of the physical space.
+  std::optional<ZoneMap::FreeIndex> free_index_;              // The zone's, less `reserved_bytes_`.
 };
 
 void set_target(PairForecast& forecast, const std::optional<ForecastTarget>& target) {

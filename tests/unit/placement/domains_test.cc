@@ -290,6 +290,29 @@ TEST_F(DomainsTest, UnlabeledRacksCountAsDomainsOfTheirOwn) {
   EXPECT_EQ(get_status().shared_domain_count(), 0);
 }
 
+TEST_F(DomainsTest, ForecastOfADomainTellsWhetherTheStandbysCanBePromoted) {
+  options_.is_thin = true;
+  options_.server_capacity = 16 * kGiB;
+  options_.settings.standby_threshold_bytes = 1;
+  for (const std::uint64_t written_percentage : {50, 90}) {
+    auto& zone = create_zone();
+    while (zone.get_scheduler().get_zone().has_room(0, 0.08)) {
+      ASSERT_TRUE(zone.create_volume({.size_bytes = 256 * kMiB,
+                                      .writes_per_second = 10,
+                                      .stored_bytes = 256 * kMiB * written_percentage / 100})
+                      .ok());
+    }
+    zone.run_for(seconds(100));
+    pb::ForecastStop request;
+    request.set_domain("domain-0");
+    const pb::StopForecast forecast =
+        forecast_stop(zone.get_scheduler(), request, 0, zone.get_time()).value();
+    set_domain_up("domain-0", false);
+    EXPECT_EQ(wait_until_healthy(seconds(30)), written_percentage == 50);
+    EXPECT_EQ(forecast.no_target_count() == 0, written_percentage == 50);
+  }
+}
+
 TEST_F(DomainsTest, ForecastOfADomainCountsThePairsInsideIt) {
   options_.domain_count = 0;
   auto& zone = create_zone();
