@@ -107,6 +107,7 @@ TEST_F(SlowDiskTest, SlowTargetGetsTheCutover) {
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
   for (int round = 0; round < 100; ++round) keep_disk_busy();
   EXPECT_TRUE(has_proposal(pb::Proposal::CUTOVER));
+  EXPECT_FALSE(has_proposal(pb::Proposal::UNSEAL));
 }
 
 TEST_F(SlowDiskTest, DiskWhoseOperationsAllTakeSecondsIsSlowUntilItHangs) {
