@@ -46,3 +46,14 @@ The simulator's faults lasted 12 s at most, and it demanded progress only after 
 
 Its first 1,500 seeds found a fault that reading had missed. A server whose disk hangs during a rebuild of etcd could not store the counter floor, so the rebuild ended without it. Its next registration
 resumed the rebuild, and the zone had no controller for as long as the disk hung. Such a server now registers only once the floor is stored.
+
+One of the next 4,000 seeds showed a volume that was copied from one slow server to the next and never took a write, so I raised the disks' latency from at most 400 ms to 800 ms for a sweep. Three timeouts had relied on the exclusion:
+
+| Timeout | Effect | Now |
+|---|---|---|
+| A sync has 1 s, unless it waits for a disk that is not slow | Each cutover's sync lost its race with the next copy | It waits for any disk that is not hung |
+| A source gives its seal up after 10 s | A target that needed 12 s missed every one | The time doubles with each seal of the copy, up to 80 s |
+| A complete candidate asks for the next epoch after 15 s | That included the flush of its own completion | The time starts after the flush |
+
+They fix the cases that I traced, and little of the rest. At up to 800 ms, 10 of 114 runs still waited after two minutes before, 11 of 193 after the first change, and 10 of 200 after all three. At up to 400 ms, none of 400 does.
+In those that I looked at, one flush of the target's store took 12 to 25 s, or a copy of 1 MiB hardly advanced, while guests kept that disk busy. The simulated servers' small logs may be the cause. That is not traced.

@@ -27,7 +27,8 @@ A copy already refuses a source that is behind its watermark. That was not enoug
 | Send every node the waiting pairs' ids | 60 dead servers of 6,000 have 28,000 pairs, which is 1.3 GB in all (calculated) |
 | Send every node the dead nodes' ids, and wait for all that are not down | Chosen. Each answers with a few entries |
 
-A standby whose server is down too cannot be heard, and does not hold the release up. `witness_timeout.pml` shows that a survey must not outlive a registration of the member (`REUSE_SURVEY`).
+A standby whose server is down too cannot be heard, and does not hold the release up. Nor can one that placement has evicted. The simulator showed that when a member restarted within
+the 1.5 s in which placement still took its dead peer for alive. `witness_timeout.pml` shows that a survey must not outlive a registration of the member (`REUSE_SURVEY`).
 
 ## Backups
 

@@ -21,15 +21,19 @@ void RestoredMember::take_image() {
   image_sequences_ = read_last_sequences();
 }
 
+void RestoredMember::power_off_members() {
+  spdlog::debug("FAULT power loss of {} and {}", victim_.get_name(), peer_->get_name());
+  final_sequences_ = read_last_sequences();
+  victim_.power_off();
+  peer_->power_off();
+}
+
 void RestoredMember::restart_victim() {
-  const bool is_refutable = std::ranges::all_of(read_last_sequences(), [this](const auto& entry) {
+  const bool is_refutable = std::ranges::all_of(final_sequences_, [this](const auto& entry) {
     const Sequence image_sequence = image_sequences_[entry.first];
     return entry.second == image_sequence || find_standby_watermark(entry.first) > image_sequence;
   });
-  spdlog::debug("FAULT power loss of {} and {}; old disk: {}", victim_.get_name(),
-                peer_->get_name(), is_refutable);
-  victim_.power_off();
-  peer_->power_off();
+  spdlog::debug("OLD DISK of {}: {}", victim_.get_name(), is_refutable);
   if (is_refutable) victim_.roll_back(std::move(image_));
   victim_.start();
   for (const auto& host : zone_.get_control_hosts()) host->start();

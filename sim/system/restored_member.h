@@ -19,8 +19,10 @@ class RestoredMember {
   bool choose_peer();
   // Stops the controllers first. The victim must have no write in flight.
   void take_image();
-  // Powers both members off. The victim and the controllers start again, and the victim has the
-  // image if a standby is ahead of it in each of the pairs that have changed.
+  void power_off_members();
+  // Starts the victim and the controllers. The victim has the image if a standby is ahead of it in
+  // each of the pairs that have changed. Call it once placement has noticed the power loss, because
+  // until then it may evict the standbys.
   void restart_victim();
 
  private:
@@ -33,6 +35,7 @@ class RestoredMember {
   ServerHost* peer_ = nullptr;
   Medium::Image image_;
   std::map<PairId, Sequence> image_sequences_;
+  std::map<PairId, Sequence> final_sequences_;
 };
 
 }  // namespace bulkhead::sim

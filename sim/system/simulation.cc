@@ -324,6 +324,8 @@ class Simulation {
     run_for(1s);
     member.take_image();
     run_guests(2s);
+    member.power_off_members();
+    run_for(3s);
     member.restart_victim();
     for (const auto& restart_agent : workload_.agent_restarters) restart_agent();
     run_guests(10s);

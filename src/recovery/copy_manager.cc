@@ -8,6 +8,13 @@ namespace {
 constexpr Duration kProposalInterval = std::chrono::milliseconds(500);
 // After this long, a seal whose cutover has not committed is given up, so that the pair may rejoin.
 constexpr Duration kCutoverTimeout = std::chrono::seconds(10);
+constexpr int kMaxTimeoutDoublingCount = 3;
+
+// A slow target keeps its copy only if there is no other, and would miss every equal timeout.
+Duration get_cutover_timeout(const CopySource& copy) {
+  return kCutoverTimeout *
+         (1 << std::clamp(copy.get_seal_count() - 1, 0, kMaxTimeoutDoublingCount));
+}
 
 }  // namespace
 
@@ -130,7 +137,7 @@ void CopyManager::update_seal(PairId id) {
   // A rejoin would wait for the same disk, so giving up the seal for it gains nothing.
   if (copy != copies_.end() && copy->second.is_flushing()) seal.progressed_at = now;
   if (copy != copies_.end() && copy->second.is_cutting_over() &&
-      now - seal.progressed_at < kCutoverTimeout) {
+      now - seal.progressed_at < get_cutover_timeout(copy->second)) {
     proposal = copy->second.get_proposal();
   } else if (!seal.is_flushing_promotion) {
     proposal.emplace();

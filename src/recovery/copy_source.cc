@@ -495,6 +495,7 @@ bool CopySource::wait_for_repairs(const Replica& replica) {
 }
 
 void CopySource::seal_epoch(Replica& replica) {
+  ++seal_count_;
   BULKHEAD_CHECK(state_ == State::kCopying && context_.replicas.get_trust().is_trusted(replica),
                  "pair {:016x}", pair_id_);
   if (is_reusing_data() && !is_bug_injected("skip_audit"))

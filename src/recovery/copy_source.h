@@ -57,6 +57,8 @@ class CopySource {
   [[nodiscard]] bool is_cutting_over() const;
   // Whether its cutover waits for this node's own disk.
   [[nodiscard]] bool is_flushing() const { return is_flushing_; }
+  // Of the epochs that this copy has sealed.
+  [[nodiscard]] int get_seal_count() const { return seal_count_; }
   // Set once the candidate is complete.
   [[nodiscard]] std::optional<pb::Proposal> get_proposal() const;
   [[nodiscard]] pb::CopyReport get_report() const;
@@ -122,6 +124,7 @@ class CopySource {
   Time paused_until_ = Time::min();  // See StandbyPacer.
   Epoch sealed_epoch_;
   bool is_flushing_ = false;
+  int seal_count_ = 0;
   std::unique_ptr<ChunkSender> sender_;
   std::unique_ptr<LostBlockFinder> finder_;  // If the candidate may have such a block.
   std::uint64_t next_searched_offset_ = 0;   // Among the marks.

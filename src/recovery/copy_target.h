@@ -42,7 +42,8 @@ class CopyTarget {
     std::uint64_t received_count = 0;
     Time paused_until = Time::min();  // See StandbyPacer. It delays acknowledgements.
     bool is_flush_pending = false;
-    bool is_out_of_space = false;  // For what it shares with clones, or has to keep.
+    std::uint64_t completing_copy_id = 0;  // Its source waits for the flush of its completion.
+    bool is_out_of_space = false;          // For what it shares with clones, or has to keep.
     CopySourceFacts source_facts;
     // The blocks that a checksum has shown to differ from those that the source has lost.
     std::set<std::uint64_t> outdated_offsets;

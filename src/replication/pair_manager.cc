@@ -111,8 +111,9 @@ void PairManager::refresh_unpaired_replicas() {
   for (const PairId id : unpaired_ids_) replicas_.notify_change(id);
 }
 
+// On slow disks, each cutover's sync would otherwise lose its race with the next copy.
 void PairManager::announce_sync_flushes() {
-  if (is_disk_slow_) return;
+  if (is_disk_hung_) return;
   for (const PairId id : unpaired_ids_) {
     Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr || !replica->is_sync_flushing() || replica->get_link() == nullptr)
@@ -124,9 +125,9 @@ void PairManager::announce_sync_flushes() {
   }
 }
 
-void PairManager::report_disk_state(bool is_slow) {
-  is_disk_slow_ = is_slow;
-  if (!is_slow || runtime_.get_time() < next_disk_notice_at_) return;
+void PairManager::report_disk_health(NodeHealth health) {
+  is_disk_hung_ = !is_operational(health);
+  if (health == NodeHealth::kHealthy || runtime_.get_time() < next_disk_notice_at_) return;
   next_disk_notice_at_ = runtime_.get_time() + kRefreshInterval;
   pb::PeerMessage message;
   message.set_is_disk_slow(true);

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "protocol/node_health.h"
 #include "replication/lease.h"
 #include "replication/replica_table.h"
 #include "transport/inbound_peers.h"
@@ -33,7 +34,7 @@ class PairManager {
   // Call when the lease is regained: what an unpaired replica may do depends on it.
   void refresh_unpaired_replicas();
   // Call a few times a second. The peers are told of a slow disk.
-  void report_disk_state(bool is_slow);
+  void report_disk_health(NodeHealth health);
   // Ends every pairing and begins none, for as long as the process runs.
   void mark_disk_volatile();
   [[nodiscard]] bool is_disk_volatile() const { return is_disk_volatile_; }
@@ -65,7 +66,7 @@ class PairManager {
   const LeaseSource& lease_source_;
   CatchUpRequest request_catch_up_;
   absl::btree_set<PairId> unpaired_ids_;  // Degraded ones included.
-  bool is_disk_slow_ = false;
+  bool is_disk_hung_ = false;
   bool is_disk_volatile_ = false;
   Time next_disk_notice_at_ = Time::min();
   Timer retry_timer_;

@@ -223,7 +223,7 @@ pb::NodeDescription Node::describe_node() const {
 
 NodeHealth Node::check_health() {
   const NodeHealth disk_health = check_disk_health_();
-  pairs_.report_disk_state(disk_health != NodeHealth::kHealthy);
+  pairs_.report_disk_health(disk_health);
   if (!is_operational(disk_health)) {
     pb::PeerMessage notice;  // For the sources of copies.
     notice.set_is_disk_slow(true);

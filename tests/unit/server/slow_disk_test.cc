@@ -56,6 +56,17 @@ TEST_F(SlowDiskTest, SyncThatWaitsForFlushesStartsNoCopy) {
   EXPECT_TRUE(find_replica(0)->is_paired());
 }
 
+TEST_F(SlowDiskTest, SyncOfDisksThatCountAsSlowStartsNoCopy) {
+  set_flush_time(0, 1200ms);
+  set_flush_time(1, 1200ms);
+  for (int round = 0; round < 5; ++round) ASSERT_TRUE(write_value(volume_, kBlock, 'b'));
+  ASSERT_EQ(decode_health(servers[1].report), NodeHealth::kSlow);
+  commit_epoch(0, 1, {0, 1});
+  EXPECT_FALSE(world.run_until(
+      [&] { return find_replica(0)->is_degraded() || find_replica(1)->is_degraded(); }, 10s));
+  EXPECT_TRUE(find_replica(0)->is_paired());
+}
+
 TEST_F(SlowDiskTest, SyncThatWaitsForAHungDiskEndsInDegradation) {
   servers[0].medium->get_options().is_hung = true;
   commit_epoch(0, 1, {0, 1});
@@ -108,6 +119,20 @@ TEST_F(SlowDiskTest, SlowTargetGetsTheCutover) {
   for (int round = 0; round < 100; ++round) keep_disk_busy();
   EXPECT_TRUE(has_proposal(pb::Proposal::CUTOVER));
   EXPECT_FALSE(has_proposal(pb::Proposal::UNSEAL));
+}
+
+TEST_F(SlowDiskTest, CutoverToATargetWithVerySlowFlushesSucceedsAtALaterSeal) {
+  set_flush_time(2, 12s);
+  kill_server(1);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  for (int seal_count = 0; seal_count < 6; ++seal_count) {
+    ASSERT_TRUE(world.run_until([&] { return !proposals.empty(); }, 2min));
+    if (proposals.front().kind() == pb::Proposal::CUTOVER) return;
+    commit_epoch(0, 1, {0, 2});
+    world.run_for(100ms);
+    proposals.clear();
+  }
+  ADD_FAILURE() << "every seal was given up";
 }
 
 TEST_F(SlowDiskTest, DiskWhoseOperationsAllTakeSecondsIsSlowUntilItHangs) {
