@@ -151,11 +151,11 @@ void FakeNode::handle_frame(const Frame& frame) {
     hints[VolumeId(hint.volume_id())] = hint;
   for (const std::uint64_t id : message.update().released_hint_ids()) hints.erase(VolumeId(id));
   apply_configs(message.update().configs());
-  auto discarded_ids = message.update().discarded_volume_ids();
+  std::vector<std::uint64_t> discarded_ids;
   for (const pb::KeptCopy& copy : message.update().discarded_copies()) {
     const auto listed = kept_copies.find(VolumeId(copy.volume_id()));
     if (listed != kept_copies.end() && have_same_position(listed->second, copy))
-      discarded_ids.Add(copy.volume_id());
+      discarded_ids.push_back(copy.volume_id());
   }
   for (const std::uint64_t id : discarded_ids) {
     kept_copies.erase(VolumeId(id));
