@@ -57,3 +57,19 @@ pinning writes do, so a rejoin finds the room that it found before.
 - The simulator does not find a debit by the primary's rows, or a statement that refunds later writes, in a few hundred seeds: credits are mostly far larger than the writes in flight. Unit tests are their controls.
 - The tests of making room kept passing without making any, because their empty volumes now fit. They write their volumes first. That showed, in 8 of 20 runs, that a
   target which the volume filled exactly refused it for the sake of the 2% that credits leave. A replica whose size fits is now always admitted.
+
+### Cost
+
+Two real nodes on the simulated network and disks, with 4,096 writes of 4 KiB, each to another chunk of a 2 GiB volume. Each cell is level 3, then level 4. Messages are those between the
+members, without payloads, and the rest is the mirror's.
+
+| Writes | Messages | Their bytes | Log batches | Disk blocks | Requests for credit | Simulated ms |
+|---|---|---|---|---|---|---|
+| New chunks, depth 1 | 16,435; 16,482 | 310,324; 335,867 | 4,101; 4,115 | 12,246; 12,263 | 0; 24 | 4,858; 4,855 |
+| Overwrites, depth 1 | 16,426; 16,430 | 310,806; 335,438 | 4,098; 4,098 | 10,288; 10,288 | 0; 0 | 4,865; 4,862 |
+| New chunks, depth 32 | 5,811; 5,841 | 158,670; 166,334 | 327; 341 | 4,423; 4,437 | 0; 12 | 251; 255 |
+| Overwrites, depth 32 | 5,780; 5,786 | 158,794; 165,762 | 338; 336 | 8,294; 8,298 | 0; 0 | 257; 254 |
+
+No write waited for a request. An acknowledgement is 6 bytes longer. Processor time was not measured.
+
+On nine real servers that are 90% provisioned and half written, the loss of a third now blocks none of the 65 volumes (`test_credits.py`).

@@ -4,10 +4,10 @@
 #include <bit>
 #include <cmath>
 
+#include "common/saturating.h"
 #include "placement/domain_spreader.h"
 #include "placement/rates.h"
 #include "placement/rebalancer.h"
-#include "placement/saturating.h"
 
 namespace bulkhead::placement {
 namespace {

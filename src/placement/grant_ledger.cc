@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
-#include "placement/saturating.h"
+#include "common/saturating.h"
 
 namespace bulkhead::placement {
 

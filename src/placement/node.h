@@ -7,9 +7,9 @@
 #include <optional>
 #include <vector>
 
+#include "common/saturating.h"
 #include "placement/pair_rules.h"
 #include "placement/policy.h"
-#include "placement/saturating.h"
 #include "placement/space_account.h"
 #include "placement/timing.h"
 #include "protocol/node_health.h"

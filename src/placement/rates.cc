@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "placement/saturating.h"
+#include "common/saturating.h"
 
 namespace bulkhead::placement {
 namespace {

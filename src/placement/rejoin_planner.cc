@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "placement/saturating.h"
+#include "common/saturating.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::placement {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/injected_bug.h"
-#include "placement/saturating.h"
+#include "common/saturating.h"
 #include "protocol/error.h"
 #include "protocol/segment_layout.h"
 #include "protocol/timing.h"

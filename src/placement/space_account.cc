@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "placement/saturating.h"
+#include "common/saturating.h"
 
 namespace bulkhead::placement {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/saturating.h"
 #include "placement/rates.h"
-#include "placement/saturating.h"
 
 namespace bulkhead::placement {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/saturating.h"
 #include "placement/reported_list.h"
-#include "placement/saturating.h"
 #include "protocol/report_encoder.h"
 #include "protocol/timing.h"
 

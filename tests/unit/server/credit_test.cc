@@ -203,6 +203,20 @@ TEST_F(CreditTest, RemirrorThatMayOvercommitAlsoTakesATargetThatItFillsExactly) 
   EXPECT_TRUE(find_replica(2) != nullptr && find_replica(2)->is_paired());
 }
 
+TEST_F(CreditTest, WaitForTheSpaceThatARetainedImagePinsIsReported) {
+  write_chunks(0, 1, 'a');
+  ASSERT_TRUE(get_node(0).get_replicas().get_images().retain_replica(*find_replica(0), 0).ok());
+  ASSERT_TRUE(get_store(0).create_replica(kFillerId, get_store(0).get_free_bytes(), "").ok());
+  const PendingWrite write = start_write(volume_, get_block(0), 'b');
+  world.run_for(2s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(servers[0].snapshot_usage.is_waiting_for_space());
+  get_store(0).delete_replica(kFillerId);
+  world.run_for(2s);
+  EXPECT_EQ(*write, Status());
+  EXPECT_FALSE(servers[0].snapshot_usage.is_waiting_for_space());
+}
+
 class ThinPromotionTest : public CreditTest {
  protected:
   // Node 2 gets a standby, and a member that leaves no provisioned space and stores nothing.

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "common/saturating.h"  // IWYU pragma: export
