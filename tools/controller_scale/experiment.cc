@@ -379,34 +379,38 @@ Result<Experiment::Json> Experiment::restart_servers() {
 }
 
 // The time runs from the kill until every mirror knows that it is the primary, so it includes the
-// lease term. Each round stops the next servers, as few as have enough primaries.
+// lease term. Each round stops the next servers of one domain, as few as have enough primaries.
 Result<Experiment::Json> Experiment::fail_servers() {
-  std::atomic<std::int64_t> primary_count = 0;
-  const std::size_t begin = next_victim_index_;
-  std::size_t& end = next_victim_index_;
-  while (primary_count < options_.failover_count) {
-    if (++end > static_cast<std::size_t>(options_.server_count)) {
-      return absl::InvalidArgumentError("the servers have too few primaries for --failovers");
+  std::vector<std::size_t> victims;
+  const auto visit_victims = [&](const std::function<void(SyntheticServer&)>& visit) {
+    fleet_.visit_servers(victims.front(), victims.back() + 1, [&](SyntheticServer& server) {
+      if (std::ranges::binary_search(victims, server.get_node_id() - kFirstNodeId)) visit(server);
+    });
+  };
+  std::int64_t primary_count = 0;
+  for (; primary_count < options_.failover_count; next_victim_index_ += kDomainCount) {
+    if (std::cmp_greater_equal(next_victim_index_, options_.server_count)) {
+      return absl::InvalidArgumentError("a domain has too few primaries for --failovers");
     }
-    primary_count = 0;
-    fleet_.visit_servers(begin, end, [&](const SyntheticServer& server) {
-      primary_count += server.count_failovers(begin, end);
+    victims.push_back(next_victim_index_);
+    fleet_.visit_servers(victims.back(), victims.back() + 1, [&](const SyntheticServer& server) {
+      primary_count += server.count_primaries();
     });
   }
-  const std::int64_t promotion_count = counters_.promotion_count;
+  const std::int64_t first_count = counters_.new_primary_count;
   const Time start = api_.loop->get_time();
-  fleet_.visit_servers(begin, end, &SyntheticServer::stop);
+  visit_victims(&SyntheticServer::stop);
   BULKHEAD_RETURN_IF_ERROR(
-      wait_for("a failover", [&] { return counters_.promotion_count > promotion_count; }));
+      wait_for("a failover", [&] { return counters_.new_primary_count > first_count; }));
   const double first_seconds = get_seconds_since(start);
-  BULKHEAD_RETURN_IF_ERROR(wait_for("all volumes have failed over", [&] {
-    return counters_.promotion_count >= promotion_count + primary_count;
+  BULKHEAD_RETURN_IF_ERROR(wait_for("all volumes have a new primary", [&] {
+    return counters_.new_primary_count >= first_count + primary_count;
   }));
   const double seconds = get_seconds_since(start);
-  fleet_.visit_servers(begin, end, &SyntheticServer::start);
+  visit_victims(&SyntheticServer::start);
   BULKHEAD_RETURN_IF_ERROR(wait_until_healthy());
   return Json{
-      {"server_count", end - begin}, {"first_seconds", first_seconds}, {"seconds", seconds}};
+      {"server_count", victims.size()}, {"first_seconds", first_seconds}, {"seconds", seconds}};
 }
 
 template <typename Request, typename Reply>

@@ -19,7 +19,7 @@ struct ExperimentOptions {
   std::int64_t start_rate = 500;  // Servers per second.
   std::size_t thread_count = 8;
   std::vector<std::string> stages = {
-      "create", "idle", "domain_loss", "failover", "takeover", "placement_takeover", "link_cut"};
+      "create", "idle", "failover", "takeover", "placement_takeover", "link_cut"};
 };
 
 // Measures the control plane of a running local cluster whose own servers are stopped.

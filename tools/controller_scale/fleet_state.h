@@ -25,9 +25,10 @@ struct FleetCounters {
   std::atomic<std::int64_t> placement_count;    // Servers that placement answers.
   std::atomic<std::int64_t> first_grant_count;  // Of placement sessions.
   std::atomic<std::int64_t> replica_count;
-  std::atomic<std::int64_t> standby_count;  // Those that their sources keep current.
-  std::atomic<std::int64_t> promotion_count;
-  std::atomic<std::int64_t> cutover_count;  // Those that the new member has heard of.
+  std::atomic<std::int64_t> standby_count;      // Those that their sources keep current.
+  std::atomic<std::int64_t> promotion_count;    // By a failover.
+  std::atomic<std::int64_t> new_primary_count;  // By a failover or a cutover.
+  std::atomic<std::int64_t> cutover_count;      // Those that the new member has heard of.
   std::atomic<std::int64_t> report_count;
   std::atomic<std::int64_t> report_entry_count;
   std::atomic<std::int64_t> report_bytes;

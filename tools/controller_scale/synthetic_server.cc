@@ -78,11 +78,9 @@ void SyntheticServer::set_link_fault(const LinkFault& fault) {
   if (is_running_) update_degradations();
 }
 
-std::int64_t SyntheticServer::count_failovers(std::size_t begin, std::size_t end) const {
-  return std::ranges::count_if(replicas_, [&](const auto& entry) {
-    const std::size_t peer_index = entry.second.peer_id - kFirstNodeId;
-    return entry.second.is_primary && (peer_index < begin || peer_index >= end);
-  });
+std::int64_t SyntheticServer::count_primaries() const {
+  return std::ranges::count_if(replicas_,
+                               [](const auto& entry) { return entry.second.is_primary; });
 }
 
 std::int64_t SyntheticServer::count_pairs_with_domain(std::size_t domain_index) const {
@@ -246,6 +244,7 @@ void SyntheticServer::apply_config(const pb::VolumeConfig& config) {
     record_phase(Phase::kFailover, replica);
     ++counters_.promotion_count;
   }
+  if (!is_new && is_primary && !replica.is_primary) ++counters_.new_primary_count;
   // A later epoch lifts the seal, and the copy must seal again.
   if (const auto copy = copies_.find(id); copy != copies_.end() && config.epoch() > replica.epoch &&
                                           copy->second.step == Copy::Step::kSealed) {

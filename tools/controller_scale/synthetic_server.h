@@ -38,9 +38,7 @@ class SyntheticServer {
   void freeze();
   // Call when the server would notice the change.
   void set_link_fault(const LinkFault& fault);
-  // Counts the volumes that would fail over if the servers from index `begin` to before `end`
-  // failed.
-  [[nodiscard]] std::int64_t count_failovers(std::size_t begin, std::size_t end) const;
+  [[nodiscard]] std::int64_t count_primaries() const;
   [[nodiscard]] std::int64_t count_pairs_with_domain(std::size_t domain_index) const;
   PhaseTimes take_phase_times() { return std::exchange(phase_times_, {}); }
 
