@@ -41,6 +41,8 @@ refusal that describes its replica. The node reaches its own image through a lin
   cannot find a block that the image has and its replica lacks, so an image on a member's node waits only for marks.
 - **"A full target is fine once the copy is complete."** The simulator found a deadlock in 1 of 2,000 seeds with bad blocks. A mark lay on a chunk that the member shared with the image, so the
   repair needed space, and the image waited for the repair. The copy now gives the member its own row for each marked block.
+- **"The repair's own space is all that it needs."** A tester filled a mirror with ordinary writes to shared chunks. The mirror left the pair, which the repair needed. While a primary has
+  inherited marks and its mirror an image, it now asks for a grant for every unmarked chunk, so the write waits and the pair lasts. The general fix is for credits to cover all that a mirror pins.
 - **"Snapshots are held as long as the image."** An image with later writes then kept an idle candidate's reservation until an operator came: 4 of 2,000 seeds. They are held until both members have them.
 - **"Only the first source may release an image for space."** That stalled the survivor's copy onto a full target that had refused the first source. The restriction now starts with the first uncommitted write that the target stores.
 

@@ -74,7 +74,7 @@ Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data
   pb::ReplicatedWrite& write = *message.mutable_write();
   write.set_offset(range.offset);
   write.set_length(range.length);
-  write.set_pinned_bytes(store_.compute_newly_pinned_bytes(replica.get_id(), range));
+  write.set_pinned_bytes(space_.compute_debit_bytes(replica, range));
   space_.consume_grant(replica, write.pinned_bytes());
   credits_.debit_write(replica, Sequence(write.sequence()), range, /*is_trim=*/data.empty());
   send_to_mirror(replica, message, data);

@@ -21,11 +21,35 @@ constexpr Duration kRevertRequestLifetime = std::chrono::seconds(5);
 
 }  // namespace
 
+// A mirror that cannot store a write leaves the pair, and only a pair can make the repairs that
+// release the mirror's retained image. Until those are done, any chunk may be shared with that
+// image, except one with an inherited mark (see CopyTarget::unshare_marked_block()).
+std::uint64_t SnapshotSpace::compute_debit_bytes(const Replica& replica, ByteRange range) const {
+  const std::uint64_t own_bytes = store_.compute_newly_pinned_bytes(replica.get_id(), range);
+  if (!replica.has_inherited_marks() ||
+      std::ranges::count(replica.get_former_members(), replica.get_peer().node_id(),
+                         &pb::Member::node_id) == 0) {
+    return own_bytes;
+  }
+  std::uint64_t shared_bytes = 0;
+  for (std::uint64_t offset = round_down(range.offset, kChunkSize); offset < range.get_end();
+       offset += kChunkSize) {
+    const bool has_mark = std::ranges::any_of(
+        store_.list_bad_blocks(replica.get_id(), {offset, kChunkSize}, kChunkSize / kBlockSize),
+        [&](const BadBlock& block) {
+          return block.origin.cutover_epoch < replica.get_record().cutover_epoch();
+        });
+    if (!has_mark) shared_bytes += kChunkSize;
+  }
+  return std::max(own_bytes, shared_bytes);
+}
+
 bool SnapshotSpace::can_write(Replica& replica, ByteRange range) {
-  const std::uint64_t needed_bytes = store_.compute_newly_pinned_bytes(replica.get_id(), range);
+  const std::uint64_t needed_bytes = compute_debit_bytes(replica, range);
   if (needed_bytes == 0) return true;
   Account& account = get_account(replica);
-  if (!make_room_for_pinning(needed_bytes)) {
+  const std::uint64_t own_bytes = store_.compute_newly_pinned_bytes(replica.get_id(), range);
+  if (own_bytes != 0 && !make_room_for_pinning(own_bytes)) {
     schedule_retry(replica, account);
     return false;
   }
@@ -207,6 +231,14 @@ bool SnapshotSpace::is_low() const {
     has_snapshots |= replica.is_member() && !replicas_.get_snapshots().get_snapshots(id).empty();
   }
   return has_snapshots && available_bytes < needed_bytes;
+}
+
+std::vector<PairId> SnapshotSpace::list_waiting_ids() const {
+  std::vector<PairId> ids;
+  for (const auto& [id, account] : accounts_) {
+    if (is_waiting_for_space(id)) ids.push_back(id);
+  }
+  return ids;
 }
 
 bool SnapshotSpace::is_waiting_for_space(PairId id) const {

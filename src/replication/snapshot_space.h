@@ -24,6 +24,8 @@ class SnapshotSpace {
   bool can_write(Replica& replica, ByteRange range);
   std::optional<pb::SnapshotRefusal> check_revert(Replica& replica,
                                                   const pb::SnapshotRecord& record);
+  // What a write of the primary takes from the mirror's grant.
+  [[nodiscard]] std::uint64_t compute_debit_bytes(const Replica& replica, ByteRange range) const;
   // Call on each member when a write uses the mirror's grant.
   void consume_grant(const Replica& replica, std::uint64_t byte_count);
 
@@ -41,6 +43,7 @@ class SnapshotSpace {
     return blocked_fetch_ids_;
   }
   [[nodiscard]] bool is_waiting_for_space(PairId id) const;
+  [[nodiscard]] std::vector<PairId> list_waiting_ids() const;
   // What the disk lacked at the last check of a revert in this pairing.
   [[nodiscard]] std::uint64_t get_revert_lacking_bytes(PairId id) const;
   // What the disk lacks for the smallest write that it has just refused, or 0.

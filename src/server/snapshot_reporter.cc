@@ -85,14 +85,13 @@ void SnapshotReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
 void SnapshotReporter::add_usages(pb::Heartbeat& heartbeat) {
   const absl::btree_set<PairId> waiting_ids = credits_.list_waiting_ids();
   for (const PairId id : waiting_ids) sent_usages_.try_emplace(id);
-  // A retained image pins space like a snapshot.
-  const RetainedImages::Images& images = replicas_.get_images().get_images();
-  for (const auto& [id, pair_images] : images) sent_usages_.try_emplace(id);
+  // Without snapshots, a retained image on either member may pin the space.
+  const std::vector<PairId> pinning_ids = space_.list_waiting_ids();
+  for (const PairId id : pinning_ids) sent_usages_.try_emplace(id);
   for (auto& [id, usage] : sent_usages_) {
     pb::SnapshotUsage current;
     current.set_is_waiting_for_credit(waiting_ids.contains(id));
-    current.set_is_waiting_for_space((reports_.contains(id) || images.contains(id)) &&
-                                     space_.is_waiting_for_space(id));
+    current.set_is_waiting_for_space(space_.is_waiting_for_space(id));
     if (reports_.contains(id) && replicas_.find_replica(id) != nullptr) {
       const SnapshotSizes sizes = store_.compute_snapshot_sizes(id);
       current.set_pinned_bytes(sizes.copy_pinned_bytes);
@@ -108,7 +107,7 @@ void SnapshotReporter::add_usages(pb::Heartbeat& heartbeat) {
   }
   std::erase_if(sent_usages_, [&](const auto& entry) {
     return !reports_.contains(entry.first) && !waiting_ids.contains(entry.first) &&
-           !images.contains(entry.first);
+           !entry.second.is_waiting_for_space();
   });
 }
 

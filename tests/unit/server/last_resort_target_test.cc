@@ -637,6 +637,31 @@ TEST_F(UncommittedOverwriteTest, RepairAfterTheCutoverNeedsNoSpaceOnAFullTarget)
   EXPECT_EQ(read_value(writer_, kFirstBlock), 'a');
 }
 
+// Only node 2 has the lost block, so the image on node 1 stays until node 2 returns.
+TEST_F(UncommittedOverwriteTest, FullMirrorStaysPairedForTheRepairThatReleasesItsImage) {
+  const ByteRange lost_block{kChunkSize, kBlockSize};
+  kill_server(1);
+  remirror(0, 2);
+  ASSERT_TRUE(write_value(writer_, lost_block, 'n'));
+  world.run_for(10s);
+  kill_server(2);
+  corrupt_blocks(0, 'n');
+  remirror(0, 3);
+  kill_server(3);
+  start_server(1);
+  remirror(0, 1);
+  ASSERT_EQ(list_images(1).size(), 1);
+  fill_target();
+  const auto write = start_write(writer_, kFirstBlock, 'e');
+  world.run_for(5s);
+  ASSERT_FALSE(write->has_value());
+  EXPECT_TRUE(find_replica(0)->is_paired());
+  EXPECT_TRUE(servers[0].snapshot_usage.is_waiting_for_space());
+  start_server(2);
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 60s));
+  EXPECT_EQ(read_value(writer_, lost_block), 'n');
+}
+
 // The survivor has not read its block, so its release says nothing of what the first source has
 // replaced.
 TEST_F(UncommittedOverwriteTest, FullTargetKeepsTheImageOfAnotherSourcesCopy) {
