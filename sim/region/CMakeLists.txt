@@ -1,4 +1,5 @@
-bulkhead_add_component(region DEPENDS bulkhead_api bulkhead_placement bulkhead_sim)
+bulkhead_add_component(region TEST_SHARD_COUNT 6
+                       DEPENDS bulkhead_api bulkhead_placement bulkhead_sim)
 target_include_directories(bulkhead_region PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_executable(bulkhead-region main.cc)

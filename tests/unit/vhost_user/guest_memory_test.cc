@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <future>
 
 #include "front_end/cleanup_thread.h"
@@ -59,18 +60,28 @@ TEST_F(GuestMemoryTest, BusErrorElsewhereStillEndsTheProcess) {
   EXPECT_DEATH(*page = 1, "");
 }
 
+// An allocator may reuse the address at once, so it is not enough that something is mapped there.
+bool is_memory_file_mapped(const void* page) {
+  const std::string prefix = fmt::format("{:x}-", reinterpret_cast<std::uintptr_t>(page));
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.starts_with(prefix)) return line.find("/memfd:") != std::string::npos;
+  }
+  return false;
+}
+
 TEST_F(GuestMemoryTest, OnlyTheCleanupThreadReleasesMemoryAndDescriptors) {
   std::promise<void> release;
   schedule_cleanup_task([future = release.get_future()] { future.wait(); });
   void* page = memory.map_file(*file, {1}).value()->get_bytes().data();
   const int descriptor = share_client_descriptor(FileDescriptor(::dup(file->get())))->get();
-  EXPECT_EQ(::msync(page, 1, MS_ASYNC), 0);
+  EXPECT_TRUE(is_memory_file_mapped(page));
   EXPECT_NE(::fcntl(descriptor, F_GETFD), -1);
   get_bytes()[0] = 7;
   memory.release_page_tables();
   release.set_value();
   wait_for_cleanup_tasks(std::chrono::minutes(1));
-  EXPECT_EQ(::msync(page, 1, MS_ASYNC), -1);
+  EXPECT_FALSE(is_memory_file_mapped(page));
   EXPECT_EQ(::fcntl(descriptor, F_GETFD), -1);
   EXPECT_EQ(*memory.find_client_range(0, 1), 7);
 }
