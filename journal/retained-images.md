@@ -68,3 +68,11 @@ The source code became only 70 lines shorter, and not the 300 that were estimate
 The first two rows are worse. They apply only while the source's peer is silent and no other server has room.
 
 A primary of 0.4.0 does not ask its peer's image by versions, so a block that only such a request finds stays unreadable until that server is upgraded.
+
+## A full target gave up its snapshots
+
+A tester showed this on running servers. A former member had missed a revert, the source's peer was lost, and the source had one bad block that nobody had read. The re-mirror unshared every chunk of the nearly full target, which then released
+its image and deleted its snapshots, because the source listed them. That destroyed the last copy of a snapshot's block, and in a second case of a block of the volume.
+
+The exception for a lack of space had skipped the rule that the source's peer must hold the snapshots too. A copy reads every block of the head, and asks the target before it replaces one, but reads no snapshot. The exception no longer covers snapshots.
+**Cost:** such a target makes writes wait until the snapshots are deleted or space is freed. Reading the source's snapshots before the release would end that wait, and was not built.

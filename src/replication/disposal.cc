@@ -81,9 +81,9 @@ bool is_needed_by_peer(const DisposalFacts& facts, const std::optional<MemberRep
     return true;
   const bool may_lack_block = (!peer && facts.may_hold_missing_blocks) ||
                               (facts.source.has_uncommitted_writes && facts.can_supply_blocks);
-  if (facts.is_short_of_space) return may_lack_block && !facts.source.is_peer_lost;
-  return may_lack_block ||
-         !std::ranges::includes(peer.value_or(MemberReport()).cut_ids, facts.cut_ids);
+  // A copy does not read the source's snapshots, so one of their blocks may be bad unnoticed.
+  if (!std::ranges::includes(peer.value_or(MemberReport()).cut_ids, facts.cut_ids)) return true;
+  return may_lack_block && !(facts.is_short_of_space && facts.source.is_peer_lost);
 }
 
 Disposal check_copy(const DisposalFacts& facts, const std::optional<MemberReport>& source,

@@ -495,7 +495,7 @@ TEST_F(LastSnapshotHolderTest, TakesASecondCopyAfterAnAbandonedOne) {
   expect_snapshot_on(1);
 }
 
-TEST_F(LastSnapshotHolderTest, HandsItOverFirstIfItHasNoSpaceForBoth) {
+TEST_F(LastSnapshotHolderTest, KeepsItUntilItIsDeletedIfItHasNoSpaceForBoth) {
   create_pair(1, 0, get_store(1).get_free_bytes());
   grant_copy(2, 1, pb::CopyGrant::REMIRROR, kGiB);
   world.run_for(5s);
@@ -506,6 +506,15 @@ TEST_F(LastSnapshotHolderTest, HandsItOverFirstIfItHasNoSpaceForBoth) {
   set_snapshot_rate(kGiB);
   expect_snapshot_on(2);
   // The source has not heard that its last write is committed.
+  remove_peer(2);
+  // The source holds the snapshot now, but any of its blocks may have gone bad since.
+  grant_copy(2, 1, pb::CopyGrant::REMIRROR, kGiB);
+  world.run_for(5s);
+  ASSERT_FALSE(has_proposal(pb::Proposal::CUTOVER));
+  ASSERT_NE(find_cut_id(1, 1), 0);
+  servers[2].grants.clear_copies();
+  commit_epoch(2, 0, {1, 2});
+  delete_snapshots();
   remove_peer(2);
   replace_peer(2, 1, pb::CopyGrant::REMIRROR);
   EXPECT_EQ(read_stored(1, kVolumeId, kSecond), 'd');
