@@ -75,4 +75,4 @@ A tester showed this on running servers. A former member had missed a revert, th
 its image and deleted its snapshots, because the source listed them. That destroyed the last copy of a snapshot's block, and in a second case of a block of the volume.
 
 The exception for a lack of space had skipped the rule that the source's peer must hold the snapshots too. A copy reads every block of the head, and asks the target before it replaces one, but reads no snapshot. The exception no longer covers snapshots.
-**Cost:** such a target makes writes wait until the snapshots are deleted or space is freed. Reading the source's snapshots before the release would end that wait, and was not built.
+**Cost:** such a target makes writes wait until space is freed, a server is added, or an operator discards the copy. Reading the source's snapshots before the release would end that wait, and was not built.

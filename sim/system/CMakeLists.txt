@@ -8,6 +8,10 @@ target_link_libraries(bulkhead-sim PRIVATE bulkhead_simulator bulkhead_bugs_enab
 
 add_test(NAME simulator_seeds COMMAND bulkhead-sim --seeds 4000 --jobs 4)
 set_tests_properties(simulator_seeds PROPERTIES LABELS simulator PROCESSORS 4)
+foreach(scale pools small_pools aged_pools)
+  add_test(NAME simulator_seeds_${scale} COMMAND bulkhead-sim --scale ${scale} --seeds 100 --jobs 2)
+  set_tests_properties(simulator_seeds_${scale} PROPERTIES LABELS simulator PROCESSORS 2)
+endforeach()
 set(bad_block_faults --faults many_bad_blocks,unacknowledged_rot,promotion,drain,old_disk,kill)
 add_test(NAME simulator_seeds_bad_blocks COMMAND bulkhead-sim ${bad_block_faults} --seeds 600 --jobs 4)
 set_tests_properties(simulator_seeds_bad_blocks PROPERTIES LABELS simulator PROCESSORS 4)

@@ -363,15 +363,22 @@ class Simulation {
     }
     const auto copy = faults_.get_damager().damage_block_with_third_copy(durability_);
     if (!copy) return std::nullopt;
+    // Placement may evict such a copy at any time. That excuses a loss only if a repair could not
+    // have found the copy by then.
+    const auto is_evicted = [this, copy = *copy] {
+      const Shard* shard = zone_.get_server(copy.node_id).find_shard(copy.node_id);
+      if (shard == nullptr) return false;
+      const Replica* replica = shard->get_node()->get_replicas().find_replica(copy.pair_id);
+      return replica == nullptr || replica->get_instance() != copy.instance;
+    };
+    const auto was_evicted_early = std::make_shared<std::optional<bool>>();
+    world_.schedule(std::chrono::seconds(10), [=] { *was_evicted_early = is_evicted(); });
     read_all_volumes();
     wait_until_clear([this] { return find_marked_block(zone_); });
     std::optional<Violation> violation = check_lost_blocks();
-    // Placement may evict such a copy at any time, also before the repair.
-    const Shard* shard = zone_.get_server(copy->node_id).find_shard(copy->node_id);
-    const Replica* replica =
-        shard != nullptr ? shard->get_node()->get_replicas().find_replica(copy->pair_id) : nullptr;
-    const bool is_evicted = replica == nullptr || replica->get_instance() != copy->instance;
-    return violation && violation->check == "lost_block" && is_evicted ? std::nullopt : violation;
+    const bool is_excused =
+        violation && violation->check == "lost_block" && was_evicted_early->value_or(is_evicted());
+    return is_excused ? std::nullopt : violation;
   }
 
   void read_all_volumes() {

@@ -101,12 +101,16 @@ def test_create_purges_for_space_that_snapshots_have_taken(
 
 
 def test_remirror_takes_the_space_of_deleted_volumes(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(server_capacity="1GiB")
-    volume = cluster.create_volume("db", 700 * MIB)
-    cluster.create_volume("deleted", 700 * MIB)
+    """Both volumes are fully written, because a waiting writer needs room only for its data."""
+    cluster = start_cluster(server_capacity="64MiB")
+    volume = cluster.create_volume("db", 44 * MIB)
+    cluster.create_volume("deleted", 44 * MIB)
+    for name in ("deleted", "db"):
+        handle = connect_nbd(cluster.attach_volume(f"a/{name}"))
+        for offset in (0, 22 * MIB):
+            write_range(handle, generate_data(22 * MIB), offset)
+    cluster.cli.run("volume", "detach", "deleted", "--force")
     cluster.cli.run("volume", "delete", "deleted")
-    handle = connect_nbd(cluster.attach_volume("a/db"))
-    write_range(handle, b"a" * 4096)
     assert list_deleted_names(cluster) == ["deleted"]
     cluster.kill_processes(volume["mirror"])
     write_range(handle, b"b" * 4096)

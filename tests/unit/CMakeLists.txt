@@ -33,3 +33,12 @@ add_unit_bug_test(debit_by_primary_rows server
                   CreditTest.NewMirrorWithoutTheRowsOfTrimmedChunksIsDebitedForThem)
 add_unit_bug_test(forget_later_debits replication
                   CreditAccountTest.StatementRefundsOnlyTheDebitsThatItCovers)
+
+# Retained images must also work before a zone has reached the newest feature level.
+set(image_suites
+    ImageBesideMemberTest InterruptedRetentionTest LastResortTargetTest LostBlockCopyTest
+    LostFirstWriteTest LostUncommittedWriteTest TwiceLostBlockTest UncommittedOverwriteTest
+    UnidentifiedBlockTest)
+list(JOIN image_suites ".*:" image_filter)
+add_test(NAME server_test_previous_level COMMAND server_test --gtest_filter=${image_filter}.*)
+set_tests_properties(server_test_previous_level PROPERTIES ENVIRONMENT BULKHEAD_TEST_PREVIOUS_LEVEL=1)

@@ -5,6 +5,7 @@
 
 #include "server/kept_copy_reporter.h"
 #include "tests/unit/server/scripted_zone.h"
+#include "tests/unit/server/tested_level.h"
 
 namespace bulkhead {
 namespace {
@@ -18,7 +19,7 @@ class LastResortTargetTest : public testing::Test, public ScriptedZone {
 
   static constexpr PairId kFillerId{8};
 
-  explicit LastResortTargetTest(FeatureLevel feature_level = FeatureLevel::kLevel3)
+  explicit LastResortTargetTest(FeatureLevel feature_level = get_tested_feature_level())
       : ScriptedZone({.feature_level = feature_level}) {}
 
   void SetUp() override {

@@ -495,7 +495,7 @@ TEST_F(LastSnapshotHolderTest, TakesASecondCopyAfterAnAbandonedOne) {
   expect_snapshot_on(1);
 }
 
-TEST_F(LastSnapshotHolderTest, KeepsItUntilItIsDeletedIfItHasNoSpaceForBoth) {
+TEST_F(LastSnapshotHolderTest, KeepsItUntilItIsDiscardedIfItHasNoSpaceForBoth) {
   create_pair(1, 0, get_store(1).get_free_bytes());
   grant_copy(2, 1, pb::CopyGrant::REMIRROR, kGiB);
   world.run_for(5s);
@@ -514,8 +514,8 @@ TEST_F(LastSnapshotHolderTest, KeepsItUntilItIsDeletedIfItHasNoSpaceForBoth) {
   ASSERT_NE(find_cut_id(1, 1), 0);
   servers[2].grants.clear_copies();
   commit_epoch(2, 0, {1, 2});
-  delete_snapshots();
-  remove_peer(2);
+  ReplicaTable& replicas = servers[1].shard->get_node()->get_replicas();
+  replicas.discard_kept_copy(*replicas.list_former_replicas(kVolumeId).at(0));
   replace_peer(2, 1, pb::CopyGrant::REMIRROR);
   EXPECT_EQ(read_stored(1, kVolumeId, kSecond), 'd');
 }
