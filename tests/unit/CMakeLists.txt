@@ -39,6 +39,6 @@ set(image_suites
     ImageBesideMemberTest InterruptedRetentionTest LastResortTargetTest LostBlockCopyTest
     LostFirstWriteTest LostUncommittedWriteTest TwiceLostBlockTest UncommittedOverwriteTest
     UnidentifiedBlockTest)
-list(JOIN image_suites ".*:" image_filter)
-add_test(NAME server_test_previous_level COMMAND server_test --gtest_filter=${image_filter}.*)
+list(JOIN image_suites ".*:*" image_filter)
+add_test(NAME server_test_previous_level COMMAND server_test --gtest_filter=*${image_filter}.*)
 set_tests_properties(server_test_previous_level PROPERTIES ENVIRONMENT BULKHEAD_TEST_PREVIOUS_LEVEL=1)
