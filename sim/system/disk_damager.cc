@@ -163,6 +163,10 @@ std::optional<DiskDamager::ThirdCopy> DiskDamager::damage_block_with_third_copy(
   std::vector<std::pair<ThirdCopy, const pb::VolumeRecord*>> copies;
   for (const Shard* shard : zone_.list_shards()) {
     const NodeId node_id = shard->get_store()->get_node_id();
+    // A repair does not wait for the standby of a server that the controller takes for down.
+    if (!shard->get_node()->get_lease().is_valid(
+            zone_.get_server(node_id).get_process()->get_time()))
+      continue;
     for (const auto& [id, replica] : shard->get_node()->get_replicas().get_replicas()) {
       const auto history = zone_.get_volumes().find(get_volume_id(id));
       if (history == zone_.get_volumes().end()) continue;

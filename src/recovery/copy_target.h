@@ -32,6 +32,8 @@ class CopyTarget {
   void invalidate_blocks(const Replica& replica, const std::vector<std::uint64_t>& offsets);
 
   [[nodiscard]] std::optional<pb::CandidateReport> describe_candidate(PairId id) const;
+  // Whether a running copy has cleared the chunk of `offset` on a standby, and is refilling it.
+  [[nodiscard]] bool is_refilling_chunk(PairId id, std::uint64_t offset) const;
 
  private:
   // The latest BeginCopy owns a candidate, so the writes of two sources never mix.
@@ -45,6 +47,7 @@ class CopyTarget {
     std::uint64_t completing_copy_id = 0;  // Its source waits for the flush of its completion.
     bool is_out_of_space = false;          // For what it shares with clones, or has to keep.
     CopySourceFacts source_facts;
+    std::optional<std::uint64_t> refilled_chunk_index;
     // The blocks that a checksum has shown to differ from those that the source has lost.
     std::set<std::uint64_t> outdated_offsets;
     std::shared_ptr<DirtyChunkLister> lister;  // Of the latest list.

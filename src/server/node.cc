@@ -315,6 +315,12 @@ void Node::handle_relayed_message(const std::shared_ptr<PeerChannel>& relay,
 
 void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   if (message.has_catch_up()) return catch_up_.handle_write(sender, nullptr, message, payload);
+  // The block may be on its way. The requester asks again, and would take an answer as final.
+  if (message.has_fetch_former_block() &&
+      copy_target_.is_refilling_chunk(PairId(message.volume_id()),
+                                      message.fetch_former_block().offset())) {
+    return;
+  }
   if (message.has_fetch_block() || message.has_fetch_former_block()) {
     return repair_source_.handle_request(sender, message);
   }

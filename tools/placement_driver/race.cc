@@ -26,7 +26,8 @@ constexpr Duration kSettlingTime = std::chrono::seconds(2);
 struct Node {
   std::unique_ptr<Connection> connection;
   pb::NodeDescription description;
-  pb::NodeReport report;
+  pb::NodeReport report;  // The latest with whole lists.
+  std::uint64_t report_number = 0;
   pb::Inventory inventory;
   std::map<PairId, pb::CopyGrant> grants;
   std::vector<PairId> evicted_volume_ids;
@@ -105,8 +106,12 @@ class RaceDriver {
   void handle_report(Node& node, const Frame& frame) {
     pb::NodeToPlacement message;
     if (!frame.parse_into(message) || !message.has_report()) return;
+    node.report_number = message.report().number();
+    if (message.report().has_description()) node.description = message.report().description();
+    // A server goes on sending changes after a real leader. The driver asks for whole lists
+    // instead.
+    if (message.report().has_changes()) return send_grants(node);
     node.report = std::move(*message.mutable_report());
-    if (node.report.has_description()) node.description = node.report.description();
     if (node.report.has_inventory()) node.inventory = node.report.inventory();
     election_.record_node_contact(node.get_id());
     if (nodes_by_id_.emplace(node.get_id(), &node).second) targets_.push_back(&node);
@@ -135,7 +140,9 @@ class RaceDriver {
     pb::PlacementToNode message;
     pb::Grants& grants = *message.mutable_grants();
     grants.set_number(++node.grants_number);
-    grants.set_report_number(node.report.number());
+    grants.set_report_number(node.report_number);
+    if (node.report_number != node.report.number())
+      grants.set_baseless_report_number(node.report_number);
     for (const auto& [pair_id, grant] : node.grants) *grants.add_copies() = grant;
     for (const PairId id : std::exchange(node.evicted_volume_ids, {})) {
       grants.add_evicted_volume_ids(id);
