@@ -1,21 +1,17 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <vector>
 
 #include "io/runtime.h"
+#include "storage/engine/block_writer.h"
 #include "storage/engine/checksum_cache.h"
 #include "storage/engine/fail_stop_disk.h"
 #include "storage/engine/store_state.h"
 
 namespace bulkhead::storage {
-
-// The content of the extents whose direct writes are in flight.
-using DirectWrites = absl::flat_hash_map<ExtentIndex, Buffer>;
 
 // Assembles reads from memory and the disk, and verifies every block that comes from the disk.
 // A read resolves its blocks when it starts, and its generation's checkpoint waits for it.

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "common/work_counter.h"
+#include "storage/engine/block_arena.h"
 #include "storage/engine/extent_allocator.h"
 #include "storage/engine/format.h"
 #include "storage/engine/index_allocator.h"
@@ -89,6 +90,7 @@ enum class Abandonment : std::uint8_t {
 // The mutations of one log area, which one checkpoint writes to their final locations.
 struct Generation {
   std::uint64_t number = 0;
+  BlockArena arena;
   absl::flat_hash_map<RowIndex, DirtyChunk> chunks;
   absl::btree_map<std::uint32_t, ChangedPage> table_pages;
   std::vector<ExtentIndex> superseded_extents;

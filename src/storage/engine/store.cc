@@ -7,16 +7,15 @@
 
 #include "common/callback_scope.h"
 #include "common/check.h"
-#include "common/injected_bug.h"
-#include "storage/engine/block_arena.h"
 #include "storage/engine/block_reader.h"
+#include "storage/engine/block_writer.h"
 #include "storage/engine/change_listing.h"
 #include "storage/engine/checkpointer.h"
 #include "storage/engine/checksum_cache.h"
 #include "storage/engine/checksum_upgrader.h"
 #include "storage/engine/discarder.h"
-#include "storage/engine/error_marker.h"
 #include "storage/engine/fail_stop_disk.h"
+#include "storage/engine/generation_scheduler.h"
 #include "storage/engine/log_writer.h"
 #include "storage/engine/metadata_scrubber.h"
 #include "storage/engine/pool_member.h"
@@ -27,43 +26,11 @@ namespace bulkhead {
 namespace storage {
 namespace {
 
-// Bounds the memory, and the touched part of the log, of a lightly loaded store.
-constexpr Duration kMaxGenerationAge = std::chrono::seconds(3);
-// A store that receives at most this many reads and writes during a pause is idle.
-constexpr Duration kMinDrainPause = std::chrono::milliseconds(20);
-constexpr std::uint64_t kMaxIdleRequestCount = 4;
-// An idle store shares its disk with shards that may be busy, so it pauses this many times as long
-// as each draining checkpoint took.
-constexpr int kDrainPauseFactor = 15;
-// Bounds the work of a checkpoint after large trims.
-constexpr std::uint64_t kMaxChangedRowCount = 32 * 1024;
-// A whole chunk with fewer nonzero blocks goes through the log, which keeps it sparse.
-constexpr std::int64_t kMinDirectBlockCount = kBlocksPerChunk / 2;
 constexpr std::uint64_t kForcedCollectionSize = 64 * kChunkSize;
 constexpr Duration kPoolJoinPollInterval = std::chrono::milliseconds(2);
 
 std::uint64_t count_chunks(ByteRange range) {
   return round_up(range.get_end(), kChunkSize) / kChunkSize - range.offset / kChunkSize;
-}
-
-Buffer align_buffer(const Buffer& buffer) {
-  const bool is_aligned = reinterpret_cast<std::uintptr_t>(buffer.data()) % kBlockSize == 0;
-  return is_aligned ? buffer : Buffer::copy_from(buffer.as_span());
-}
-
-template <typename Checksums>
-Checksums compute_block_checksums(const Buffer& data) {
-  Checksums checksums;
-  for (std::size_t offset = 0; offset < data.size(); offset += kBlockSize) {
-    const std::string_view block = data.as_string_view().substr(offset, kBlockSize);
-    checksums.push_back(is_all_zeros(block) ? kZeroBlock : compute_block_checksum(block));
-  }
-  return checksums;
-}
-
-bool is_dense_chunk(std::span<const Checksum> checksums) {
-  return checksums.size() == kBlocksPerChunk &&
-         std::ranges::count_if(checksums, has_data) >= kMinDirectBlockCount;
 }
 
 Record make_image_record(RecordType type, ImageId id, std::string metadata = {}) {
@@ -85,11 +52,14 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
         disk_(disk, std::move(options.on_failure)),
         checksums_(runtime, disk_, state_->checksum_directory, options.checksum_cache_size),
         log_(runtime, disk_, *state_, [this] { try_checkpoint(); }),
+        generations_(runtime, *state_, log_),
+        block_writer_(disk_, *state_, log_, generations_),
         checkpointer_(
             runtime, disk_, *state_, checksums_,
             {options.overlay_entry_limit, options.writes_runs && !disk.is_in_memory()},
             [this] { log_.schedule_write(); }, [this] { finish_checkpoint(); }),
-        reader_(runtime, disk_, *state_, checksums_, direct_writes_, [this] { try_checkpoint(); }),
+        reader_(runtime, disk_, *state_, checksums_, block_writer_.get_direct_writes(),
+                [this] { try_checkpoint(); }),
         collector_(runtime, *state_, reader_, *this),
         discarder_(runtime, disk, *state_, checkpointer_,
                    [this] {
@@ -97,16 +67,15 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
                      collector_.schedule_step();
                    }),
         metadata_scrubber_(runtime, disk_, *state_, checkpointer_,
-                           [this] { request_checkpoint(); }),
-        generation_timer_(runtime),
-        drain_timer_(runtime) {
+                           [this] { generations_.request_checkpoint(); }) {
     if (is_read_only_) return;
     if (options.pool) {
       pool_member_.emplace(runtime, options.pool, pool_index, *state_, static_cast<Owner&>(*this));
     }
     discarder_.start();
     for (const PairId id : discarder_.list_abandoned_replicas()) DiskStore::delete_replica(id);
-    if (state_->log_end.log_area_offset > 0 || has_overlay()) request_checkpoint();
+    if (state_->log_end.log_area_offset > 0 || !state_->overlay.get_pages().empty())
+      generations_.request_checkpoint();
     try_checkpoint();
     collector_.schedule_step();
   }
@@ -329,7 +298,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
         lineage.get_images().size() > 1 || lineage.get_origin().lineage != nullptr) {
       make_room_for_rows(range);
     }
-    make_room_for_blocks(0);  // It may fill the rows at its ends, if they are shared.
+    generations_.make_room_for_blocks(0);  // It may fill the rows at its ends, if they are shared.
     submit_record({.type = RecordType::kWriteZeros,
                    .pair_id = id,
                    .range = range,
@@ -361,22 +330,15 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   bool stage_chunk(const Buffer& data, absl::AnyInvocable<void(StagedChunk)> completion) override {
-    BULKHEAD_CHECK(!is_read_only_ && data.size() == kChunkSize, "size={}", data.size());
-    auto checksums = compute_block_checksums<std::vector<Checksum>>(data);
-    const ExtentIndex extent = is_dense_chunk(checksums) ? table_.reserve_extent() : kNoExtent;
-    if (extent == kNoExtent) return false;
-    disk_.write(state_->get_geometry().get_extent_offset(extent), {align_buffer(data)},
-                Disk::Durability::kDurable,
-                [chunk = StagedChunk{extent, std::move(checksums)},
-                 completion = std::move(completion)]() mutable { completion(std::move(chunk)); });
-    return true;
+    BULKHEAD_CHECK(!is_read_only_);
+    return block_writer_.stage_chunk(data, std::move(completion));
   }
 
   // To the log, this is a direct write that has completed at once.
   void install_chunk(ImageId id, std::uint64_t index, const StagedChunk& chunk,
                      Sequence version) override {
     make_room_for_rows({index * kChunkSize, kChunkSize});
-    make_room_for_blocks(kBlocksPerChunk);
+    generations_.make_room_for_blocks(kBlocksPerChunk);
     table_.adopt_reserved_extent();
     append_record({.type = RecordType::kInstallBlocks,
                    .pair_id = id.pair_id,
@@ -385,7 +347,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
                    .snapshot_id = id.snapshot_id,
                    .checksums = {chunk.checksums.begin(), chunk.checksums.end()},
                    .extents = {chunk.extent}});
-    reclaim_spare_extents();
+    generations_.reclaim_spare_extents();
   }
 
   void discard_chunk(const StagedChunk& chunk) override {
@@ -510,7 +472,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   void read(ImageId id, ByteRange range, absl::AnyInvocable<void(ReadResult)> completion) override {
-    ++request_count_;
+    generations_.count_request();
     reader_.read(catalog_.get_image(id), range, std::move(completion));
   }
 
@@ -672,10 +634,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   void submit_record(Record record) {
-    if (!log_.has_room_for(record.metadata.size(), 0) ||
-        table_.get_open_generation().changed_row_count >= kMaxChangedRowCount) {
-      end_generation();
-    }
+    generations_.make_room_for_record(record.metadata.size());
     append_record(std::move(record));
   }
 
@@ -692,52 +651,19 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     catalog_.apply_record(std::move(record));
     if (pool_member_ && get_pinned_bytes() > pinned_bytes)
       pool_member_->publish_provisioned_bytes(/*claimed_bytes=*/0);
-    request_checkpoint();
+    generations_.request_checkpoint();
     collector_.schedule_step();
     return batch_number;
   }
 
-  // Completes `record` with `data`. Whole chunks go straight to fresh extents, the rest to the log.
   void submit_blocks(Record record, const Buffer& data, std::span<const std::uint64_t> bad_blocks) {
     BULKHEAD_CHECK(data.size() <= kMaxIoSize, "size={}", data.size());
-    ++request_count_;
+    generations_.count_request();
     if (record.may_write_directly()) make_room_for_rows(record.range);
     if (record.type == RecordType::kRepairBlocks) collect_unlinked_rows(record.range);
-    record.checksums = compute_block_checksums<decltype(record.checksums)>(data);
-    for (const std::uint64_t offset : bad_blocks) {
-      const std::uint64_t position = offset - record.range.offset;
-      record.checksums.at(position / kBlockSize) =
-          is_bug_injected("marker_without_checksum")
-              ? kErrorMarker
-              : decode_placeholder(data.as_string_view().substr(position, kBlockSize));
-    }
-
-    // This comes first because an extent belongs to the generation that allocates it.
-    make_room_for_blocks(record.checksums.size());
-    std::vector<DirectChunk> direct_chunks;
-    for (const ChunkSpan& span : split_into_chunks(record.range)) {
-      const auto checksums =
-          std::span(record.checksums).subspan(span.range_block, span.block_count);
-      const ExtentIndex extent = record.may_write_directly() && is_dense_chunk(checksums)
-                                     ? table_.allocate_direct_extent()
-                                     : kNoExtent;
-      record.extents.push_back(extent);
-      if (extent != kNoExtent) {
-        direct_chunks.push_back(
-            {extent, align_buffer(data.slice(span.range_block * kBlockSize, kChunkSize))});
-        continue;
-      }
-      for (std::size_t i = 0; i < checksums.size(); ++i) {
-        if (!has_data(checksums[i])) continue;
-        // A slice would keep all of the caller's allocation in memory until the checkpoint.
-        record.logged_blocks.push_back(arena_.copy_block(
-            data.as_span().subspan((span.range_block + i) * kBlockSize, kBlockSize)));
-      }
-    }
-    const std::uint64_t batch_number = append_record(std::move(record));
-    if (direct_chunks.empty()) return;
-    write_directly(batch_number, direct_chunks);
-    reclaim_spare_extents();
+    block_writer_.write_blocks(std::move(record), data, bad_blocks, [this](Record completed) {
+      return append_record(std::move(completed));
+    });
   }
 
   // Without unreserved replicas, admission guarantees a row for every chunk.
@@ -765,94 +691,16 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     }
   }
 
-  void end_generation_early() override {
-    if (generation_timer_.is_pending() || has_overlay()) end_old_generation();
-  }
+  void end_generation() override { generations_.end_generation(); }
+  void end_generation_early() override { generations_.end_generation_early(); }
 
-  void make_room_for_blocks(std::size_t block_count) {
-    // Without an overlay, or an earlier checkpoint that may create one, all free extents are there
-    // for new rows.
-    const bool is_at_row_limit =
-        table_.get_open_generation().filled_row_count >= table_.get_filled_row_limit() &&
-        (has_overlay() || table_.get_sealed_generation_count() > 0);
-    if (is_at_row_limit || !log_.has_room_for(0, block_count)) end_generation();
-  }
-
-  // Checkpoints return the spare extents, so one must start well before they run out.
-  void reclaim_spare_extents() {
-    const std::uint64_t spare_count = table_.get_spare_extent_count();
-    if (table_.get_open_generation().direct_extent_count >= spare_count / 4) end_generation();
-  }
-
-  struct DirectChunk {
-    ExtentIndex extent = kNoExtent;
-    Buffer data;
-  };
-
-  void write_directly(std::uint64_t batch_number, std::span<const DirectChunk> chunks) {
-    while (!chunks.empty()) {
-      const ExtentIndex first = chunks.front().extent;
-      ExtentIndex end = first;
-      std::vector<Buffer> buffers;
-      for (; !chunks.empty() && chunks.front().extent == end; chunks = chunks.subspan(1)) {
-        direct_writes_[end++] = chunks.front().data;
-        buffers.push_back(chunks.front().data);
-      }
-      log_.begin_direct_write(batch_number, buffers.size() * kChunkSize);
-      disk_.write(state_->get_geometry().get_extent_offset(first), std::move(buffers),
-                  Disk::Durability::kDurable, [this, batch_number, first, end] {
-                    for (ExtentIndex extent = first; extent < end; ++extent) {
-                      direct_writes_.erase(extent);
-                    }
-                    log_.end_direct_write(batch_number);
-                  });
-    }
-  }
-
-  void request_checkpoint() {
-    if (generation_timer_.is_pending()) return;
-    generation_timer_.start(kMaxGenerationAge, [this] { end_old_generation(); });
-  }
-
-  void end_old_generation() {
-    // From 16 blocks for the smallest log to about 1,300, or 430 a second, for the largest.
-    const std::uint64_t light_block_count =
-        15 + (state_->get_geometry().log_area_size - kMaxIoSize) / kBlockSize / 3;
-    Generation& generation = table_.get_open_generation();
-    generation.is_light = generation.stored_block_count < light_block_count;
-    end_generation();
-  }
-
-  void end_generation() override {
-    generation_timer_.stop();
-    was_generation_light_ = table_.get_open_generation().is_light;
-    generation_end_time_ = runtime_.get_time();
-    arena_ = {};
-    const std::uint64_t batch_number = log_.append_record({.type = RecordType::kEndGeneration});
-    table_.seal_generation(catalog_.encode(), batch_number);
-  }
-
-  [[nodiscard]] bool has_overlay() const { return !state_->overlay.get_pages().empty(); }
-
-  // The checkpoint of a light generation merges part of the overlay, so an idle store ends one
-  // generation after another until the overlay is empty.
   void finish_checkpoint() {
     metadata_scrubber_.finish_checkpoint();
     if (pool_member_) pool_member_->finish_checkpoint();
     log_.schedule_write();
     try_checkpoint();
     collector_.schedule_step();
-    if (!has_overlay() || table_.get_sealed_generation_count() > 0) return;
-    request_checkpoint();
-    if (!was_generation_light_) return;
-    const Duration pause =
-        std::max(kMinDrainPause, kDrainPauseFactor * (runtime_.get_time() - generation_end_time_));
-    drain_timer_.start(pause, [this, earlier_count = request_count_] {
-      if (request_count_ - earlier_count <= kMaxIdleRequestCount &&
-          table_.get_sealed_generation_count() == 0) {
-        end_old_generation();
-      }
-    });
+    generations_.schedule_drain();
   }
 
   void try_checkpoint() {
@@ -866,9 +714,9 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   ChunkTable& table_;
   FailStopDisk disk_;
   ChecksumCache checksums_;
-  BlockArena arena_;  // Of the open generation.
-  DirectWrites direct_writes_;
   LogWriter log_;
+  GenerationScheduler generations_;
+  BlockWriter block_writer_;
   Checkpointer checkpointer_;
   BlockReader reader_;
   RowCollector collector_;
@@ -879,12 +727,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   MetadataScrubber metadata_scrubber_;
   // The batch that created each replica, if that was since the start.
   absl::flat_hash_map<PairId, std::uint64_t> creation_batches_;
-  Timer generation_timer_;
-  Timer drain_timer_;
   std::uint64_t set_aside_bytes_ = 0;
-  std::uint64_t request_count_ = 0;    // Reads and writes of blocks.
-  bool was_generation_light_ = false;  // The last one that ended.
-  Time generation_end_time_;
   CallbackScope callbacks_;
 };
 
