@@ -1,9 +1,9 @@
-# Adds the program fuzz_NAME from NAME.cc, which defines LLVMFuzzerTestOneInput, and a short run of
-# it, of RUN_COUNT inputs, as a test. The remaining arguments are libraries.
+# Adds the program fuzz_NAME from NAME.cc, which defines LLVMFuzzerTestOneInput, and short runs of
+# it as tests: one of RUN_COUNT inputs for each of SEED_COUNT seeds. The remaining arguments are libraries.
 #
 # With clang and -fsanitize=fuzzer-no-link in CMAKE_CXX_FLAGS, the program is a coverage-guided
 # libFuzzer binary. Otherwise it links a driver that feeds it seeded random inputs.
-function(bulkhead_add_fuzzer name run_count)
+function(bulkhead_add_fuzzer name seed_count run_count)
   add_executable(fuzz_${name} ${name}.cc)
   target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(fuzz_${name} PRIVATE ${ARGN} bulkhead_bugs_enabled)
@@ -12,12 +12,14 @@ function(bulkhead_add_fuzzer name run_count)
   else()
     target_sources(fuzz_${name} PRIVATE random_driver.cc)
   endif()
-  add_test(NAME fuzz_${name} COMMAND fuzz_${name} -runs=${run_count} -seed=1)
+  foreach(seed RANGE 1 ${seed_count})
+    add_test(NAME fuzz_${name}_${seed} COMMAND fuzz_${name} -runs=${run_count} -seed=${seed})
+  endforeach()
 endfunction()
 
-bulkhead_add_fuzzer(disk_records 20000 bulkhead_storage)
-bulkhead_add_fuzzer(nbd_connection 20000 bulkhead_nbd bulkhead_sim)
-bulkhead_add_fuzzer(vhost_user_connection 3000 bulkhead_vhost_user)
-bulkhead_add_fuzzer(frames 20000 bulkhead_io)
-bulkhead_add_fuzzer(node_messages 5000 bulkhead_server bulkhead_client bulkhead_sim)
+bulkhead_add_fuzzer(disk_records 1 20000 bulkhead_storage)
+bulkhead_add_fuzzer(nbd_connection 1 20000 bulkhead_nbd bulkhead_sim)
+bulkhead_add_fuzzer(vhost_user_connection 1 3000 bulkhead_vhost_user)
+bulkhead_add_fuzzer(frames 1 20000 bulkhead_io)
+bulkhead_add_fuzzer(node_messages 8 625 bulkhead_server bulkhead_client bulkhead_sim)
 target_sources(fuzz_node_messages PRIVATE ../unit/server/scripted_zone.cc)
