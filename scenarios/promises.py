@@ -110,6 +110,8 @@ def wait_for_no_surplus(run: Run) -> None:
         wait_for_api(has_no_surplus, "abandoned copies are deleted")
     except TimeoutError as error:
         run.record_event(str(error))
+        run.result.measures["recovery_status_with_surplus"] = run.testbed.api.get_recovery_status(
+            entry_limit=10)
 
 
 def check_recovery(run: Run) -> None:
