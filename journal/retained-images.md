@@ -76,3 +76,6 @@ its image and deleted its snapshots, because the source listed them. That destro
 
 The exception for a lack of space had skipped the rule that the source's peer must hold the snapshots too. A copy reads every block of the head, and asks the target before it replaces one, but reads no snapshot. The exception no longer covers snapshots.
 **Cost:** such a target makes writes wait until space is freed, a server is added, or an operator discards the copy. Reading the source's snapshots before the release would end that wait, and was not built.
+
+A stale member that is rebuilt in place had the same flaw, which a tester suspected and `StaleSnapshotHolderTest` showed: it counted its source as both members. It now retains an image whenever it has snapshots.
+Only forbidding their deletion would have been as safe, but the wait would have had no kept copy to name or to discard.

@@ -87,6 +87,8 @@ Result<Replica*> ReplicaTable::prepare_stale_member(NodeId source_id, const pb::
   facts.kind = DisposalFacts::Kind::kFormerMember;
   facts.is_commit_exact = facts.is_retained = false;
   facts.primary = facts.mirror = derive_source_report(*replica, begin);
+  // The source has the only other copy of the snapshots, and a copy does not read them.
+  if (!facts.is_partial) facts.mirror->cut_ids.clear();
   // An earlier attempt's image holds the snapshots already.
   if (!replica->holds_image_snapshots() && decide_disposal(facts) != Disposal::kDelete &&
       !is_bug_injected("overwrite_stale_member")) {

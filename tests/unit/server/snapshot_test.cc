@@ -520,6 +520,50 @@ TEST_F(LastSnapshotHolderTest, KeepsItUntilItIsDiscardedIfItHasNoSpaceForBoth) {
   EXPECT_EQ(read_stored(1, kVolumeId, kSecond), 'd');
 }
 
+class StaleSnapshotHolderTest : public ServerSnapshotTest {
+ protected:
+  // Node 1 returns with a disk from just after snapshot 1, whose blocks are bad on node 0.
+  void SetUp() override {
+    fill_volume('a');
+    create_snapshot(1);
+    world.run_for(10s);
+    const auto old_disk = servers[1].medium->get_image();
+    fill_volume('d');
+    world.run_for(10s);
+    kill_server(1);
+    servers[1].medium->restore(old_disk);
+    start_server(1);
+    world.run_for(2s);
+    ASSERT_EQ(find_replica(1)->get_integrity(), Integrity::kStale);
+    corrupt_blocks(0, 'a');
+  }
+  void expect_refusal_for_space() {
+    create_pair(1, 2, get_store(1).get_free_bytes());
+    grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+    world.run_for(5s);
+    ASSERT_FALSE(has_proposal(pb::Proposal::CUTOVER));
+    EXPECT_EQ(servers[0].report.copies(0).state(), pb::CopyReport::TARGET_FULL);
+    servers[0].grants.clear_copies();
+    commit_epoch(0, 1, {0, 1});  // Lifts the seal of the failed copy.
+  }
+};
+
+TEST_F(StaleSnapshotHolderTest, IsRebuiltInPlaceWithItsSnapshot) {
+  replace_peer(0, 1, pb::CopyGrant::REMIRROR);
+  publish_plan();
+  EXPECT_EQ(read_snapshot(1, 1, kFirst), 'a');
+  EXPECT_TRUE(world.run_until([&] { return list_images(1).empty(); }, 60s));
+}
+
+TEST_F(StaleSnapshotHolderTest, KeepsItsSnapshotUntilItIsDiscardedIfItIsFull) {
+  expect_refusal_for_space();
+  ASSERT_NE(find_cut_id(1, 1), 0);
+  servers[1].shard->get_node()->get_replicas().discard_kept_copy(
+      *servers[1].shard->get_node()->get_replicas().find_replica(kVolumeId));
+  replace_peer(0, 1, pb::CopyGrant::REMIRROR);
+  EXPECT_EQ(read_stored(1, kVolumeId, kSecond), 'd');
+}
+
 TEST_F(ServerSnapshotTest, AbandonedCopyLeavesTheSecondCopyOfASnapshot) {
   diverge_from_snapshot();
   set_snapshot_rate(0);
