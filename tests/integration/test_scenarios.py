@@ -27,7 +27,7 @@ def data_directory(tmp_path):
 
 
 def run_scenario(name, data_directory, output_directory, *options):
-    """Returns the exit code, and the names of the violated checks and the missed targets."""
+    """Returns the exit code, the violated checks and the missed targets, each as "NAME: VALUE"."""
     command = ["-m", "scenarios", name, "--data-directory", data_directory,
                "--output-directory", output_directory, *options]
     with subprocess.Popen([sys.executable, *command], cwd=REPOSITORY_ROOT) as process:
@@ -40,7 +40,8 @@ def run_scenario(name, data_directory, output_directory, *options):
     result = json.loads((output_directory / "result.json").read_text())
     assert "<svg" in (output_directory / "report.html").read_text()
     violated, missed = (
-        [criterion["name"] for criterion in result[kind] if not criterion["is_met"]]
+        [f"{criterion['name']}: {criterion['value']}"
+         for criterion in result[kind] if not criterion["is_met"]]
         for kind in ("checks", "targets"))
     return process.returncode, violated, missed
 
