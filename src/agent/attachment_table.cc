@@ -7,14 +7,19 @@
 
 #include "agent/socket_path.h"
 #include "client/attachment_document.h"
+#include "ublk/host_devices.h"
 
 namespace bulkhead {
 namespace {
+
+using DrainReason = VolumeExport::DrainReason;
 
 // A degraded volume holds its writes indefinitely. They were never acknowledged, so may be dropped.
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 // Every volume of the host waits for the exit, so a stalled one must not prolong it.
 constexpr Duration kExitTimeout = std::chrono::milliseconds(500);
+// Below the timeout of AgentClient.
+constexpr Duration kDeviceTimeout = std::chrono::seconds(25);
 // A stored config only saves a call to the controller after a restart, so it is not urgent.
 constexpr Duration kSaveInterval = std::chrono::milliseconds(5);
 constexpr Duration kSaveRetryInterval = std::chrono::seconds(1);
@@ -26,12 +31,13 @@ AttachmentTable::AttachmentTable(EventLoop& loop, AttachmentStore store,
                                  std::vector<IoContext> thread_contexts)
     : loop_(loop),
       store_(std::move(store)),
+      lock_id_(store_.compute_lock_id()),
       socket_directory_(std::move(socket_directory)),
+      device_numbers_(loop, lock_id_),
       save_timer_(loop),
       export_counts_(thread_contexts.size()) {
   for (IoContext& context : thread_contexts) {
-    threads_.push_back(
-        std::make_unique<ExportThread>(std::move(context), store_.compute_lock_id()));
+    threads_.push_back(std::make_unique<ExportThread>(std::move(context), lock_id_));
   }
 }
 
@@ -55,6 +61,7 @@ void AttachmentTable::restore(const std::vector<pb::AttachmentDocument>& attachm
       unsaved_ids_.erase(attachment.id());
     }
   }
+  device_numbers_.remove_other_devices(list_device_numbers());
   save_timer_.start(kSaveInterval, [this] { save_next_config(); });
 }
 
@@ -71,8 +78,24 @@ void AttachmentTable::add(const pb::AttachmentDocument& attachment,
   }
   const bool was_exported = entries_.contains(attachment.id());
   Result<ExportedVolume> volume = save_and_export(attachment, protocol);
+  if (volume.ok() && !volume->device_path.empty()) {
+    return wait_for_device(entries_.at(attachment.id()), std::move(on_done));
+  }
   if (!volume.ok() || !was_exported) return on_done(std::move(volume));
   save_after_refresh(attachment.id(), std::move(on_done));
+}
+
+// After an error the attachment stays, and its export keeps trying.
+void AttachmentTable::wait_for_device(const Entry& entry,
+                                      absl::AnyInvocable<void(Result<ExportedVolume>)> on_done) {
+  auto on_live = [this, volume_id = entry.attachment.id(),
+                  path = ublk::get_device_path(entry.attachment.device_number()),
+                  on_done = std::move(on_done)](const Status& status) mutable {
+    if (status.ok()) return save_after_refresh(volume_id, std::move(on_done));
+    on_done(make_error(StatusCode::kUnavailable, "{} is not ready: {}", path, get_message(status)));
+  };
+  threads_[entry.thread_index]->wait_for_endpoint(
+      entry.export_id, start_export_call(kDeviceTimeout, std::move(on_live)));
 }
 
 // A hand-back's attachment number must be durable before the reply. The export has posted it to
@@ -102,8 +125,8 @@ void AttachmentTable::refresh(const std::string& volume_id,
     threads_[entry->thread_index]->refresh_attachment(export_id, entry->attachment.config());
     save_after_refresh(volume_id, std::move(on_done));
   };
-  threads_[found->second.thread_index]->refresh_config(found->second.export_id,
-                                                       start_export_call(std::move(on_refreshed)));
+  threads_[found->second.thread_index]->refresh_config(
+      found->second.export_id, start_export_call(kDrainTimeout, std::move(on_refreshed)));
 }
 
 Result<ExportedVolume> AttachmentTable::save_entry(const std::string& volume_id) {
@@ -146,10 +169,17 @@ Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument a
     return describe(existing->second.attachment);
   }
   // The earlier attachment has ended, whatever becomes of this one.
-  if (existing != entries_.end()) stop_export(existing, Duration::zero(), [] {});
+  if (existing != entries_.end())
+    stop_export(existing, DrainReason::kDetach, Duration::zero(), [] {});
   attachment.set_socket_name(derive_socket_name(attachment));
   attachment.set_protocol(protocol.value_or(pb::AttachmentDocument::NBD));
-  Status status = store_.save(attachment);
+  Status status;
+  if (protocol == pb::AttachmentDocument::UBLK) {
+    const Result<std::uint32_t> number = device_numbers_.draw_number(list_device_numbers());
+    attachment.set_device_number(number.value_or(0));
+    status = number.status();
+  }
+  if (status.ok()) status = store_.save(attachment);
   if (status.ok()) status = start_export(attachment);
   if (!status.ok()) {
     status.Update(store_.remove(id));
@@ -159,34 +189,50 @@ Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument a
   return describe(attachment);
 }
 
+std::set<std::uint32_t> AttachmentTable::list_device_numbers() const {
+  std::set<std::uint32_t> numbers;
+  for (const auto& [id, entry] : entries_) numbers.insert(entry.attachment.device_number());
+  return numbers;
+}
+
+Status AttachmentTable::check_unused(const Entry& entry) const {
+  const pb::AttachmentDocument& attachment = entry.attachment;
+  std::optional<std::string> user;
+  if (attachment.protocol() == pb::AttachmentDocument::UBLK) {
+    user = ublk::find_device_user(attachment.device_number());
+  } else if (const std::size_t count = threads_[entry.thread_index]->count_clients(entry.export_id);
+             count > 0) {
+    user = fmt::format("{} {} connection{}", count,
+                       attachment.protocol() == pb::AttachmentDocument::NBD ? "NBD" : "vhost-user",
+                       count == 1 ? "" : "s");
+  }
+  if (!user) return {};
+  return make_error(StatusCode::kFailedPrecondition, "volume {} is in use by {}", attachment.name(),
+                    *user);
+}
+
 void AttachmentTable::settle(const std::string& volume_id,
                              absl::AnyInvocable<void(Result<bool>)> on_done) {
   const auto entry = entries_.find(volume_id);
   if (entry == entries_.end()) return on_done(true);
-  if (const std::size_t count =
-          threads_[entry->second.thread_index]->count_clients(entry->second.export_id);
-      count > 0) {
-    return on_done(make_error(
-        StatusCode::kFailedPrecondition, "volume {} is in use by {} {} connection{}",
-        entry->second.attachment.name(), count,
-        entry->second.attachment.protocol() == pb::AttachmentDocument::NBD ? "NBD" : "vhost-user",
-        count == 1 ? "" : "s"));
-  }
+  if (Status status = check_unused(entry->second); !status.ok()) return on_done(std::move(status));
   StatusCallback finish_call = start_export_call(
+      kDrainTimeout,
       [on_done = std::move(on_done)](const Status& status) mutable { on_done(status.ok()); });
   threads_[entry->second.thread_index]->settle_export(
       entry->second.export_id,
       [finish_call = std::move(finish_call)]() mutable { finish_call(Status()); });
 }
 
-AttachmentTable::StatusCallback AttachmentTable::start_export_call(StatusCallback on_done) {
+AttachmentTable::StatusCallback AttachmentTable::start_export_call(Duration timeout,
+                                                                   StatusCallback on_done) {
   const std::uint64_t call_id = ++last_export_call_id_;
   const auto finish_call = [this, call_id](const Status& status) {
     if (auto node = export_calls_.extract(call_id)) node.mapped().on_done(status);
   };
   ExportCall& call = export_calls_.try_emplace(call_id, loop_).first->second;
   call.on_done = std::move(on_done);
-  call.timer.start(kDrainTimeout, [finish_call] {
+  call.timer.start(timeout, [finish_call] {
     finish_call(absl::DeadlineExceededError("neither its primary nor the controller has answered"));
   });
   return [this, finish_call](const Status& status) {
@@ -210,8 +256,8 @@ void AttachmentTable::remove_if_ended(const Entry& entry,
     }
     remove(volume_id, std::nullopt, std::move(on_done));
   };
-  threads_[entry.thread_index]->refresh_config(entry.export_id,
-                                               start_export_call(std::move(on_refreshed)));
+  threads_[entry.thread_index]->refresh_config(
+      entry.export_id, start_export_call(kDrainTimeout, std::move(on_refreshed)));
 }
 
 void AttachmentTable::remove(const std::string& volume_id,
@@ -236,7 +282,7 @@ void AttachmentTable::remove(const std::string& volume_id,
   if (Status status = store_.remove(volume_id); !status.ok()) return on_done(std::move(status));
   spdlog::info("detaching volume {}", volume_id);
   draining_[volume_id].emplace_back([on_done = std::move(on_done)]() mutable { on_done(true); });
-  stop_export(entry, kDrainTimeout, [this, volume_id] {
+  stop_export(entry, DrainReason::kDetach, kDrainTimeout, [this, volume_id] {
     loop_.post([this, volume_id] {
       auto waiters = draining_.extract(volume_id);
       for (Callback& waiter : waiters.mapped()) waiter();
@@ -258,13 +304,14 @@ Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment,
   const ExportThread::ExportId export_id = ++last_export_id_;
   ExportThread& thread = *threads_[thread_index];
   VolumeHandlers handlers = make_handlers(attachment.id(), export_id);
-  const std::filesystem::path socket_path = get_socket_path(socket_directory_, attachment);
+  const EndpointAddress address{get_socket_path(socket_directory_, attachment),
+                                get_device_identity(attachment, lock_id_)};
   if (suspended != nullptr) {
-    thread.resume_export(export_id, attachment, socket_path, std::move(*suspended),
+    thread.resume_export(export_id, attachment, address, std::move(*suspended),
                          std::move(handlers));
   } else {
     BULKHEAD_RETURN_IF_ERROR(
-        thread.add_export(export_id, attachment, socket_path, std::move(handlers)));
+        thread.add_export(export_id, attachment, address, std::move(handlers)));
   }
   ++export_counts_[thread_index];
   entries_[attachment.id()] = {attachment, export_id, thread_index};
@@ -272,10 +319,10 @@ Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment,
 }
 
 // `on_stopped` runs on the export's thread.
-void AttachmentTable::stop_export(EntryMap::iterator entry, Duration drain_timeout,
-                                  Callback on_stopped) {
+void AttachmentTable::stop_export(EntryMap::iterator entry, DrainReason reason,
+                                  Duration drain_timeout, Callback on_stopped) {
   const std::size_t thread_index = entry->second.thread_index;
-  threads_[thread_index]->remove_export(entry->second.export_id, drain_timeout,
+  threads_[thread_index]->remove_export(entry->second.export_id, reason, drain_timeout,
                                         std::move(on_stopped));
   --export_counts_[thread_index];
   unsaved_ids_.erase(entry->first);
@@ -355,7 +402,8 @@ void AttachmentTable::stop_exports() {
   save_remaining_configs();
   const auto latch = std::make_shared<std::latch>(std::ssize(entries_));
   while (!entries_.empty()) {
-    stop_export(entries_.begin(), kExitTimeout, [latch] { latch->count_down(); });
+    stop_export(entries_.begin(), DrainReason::kExit, kExitTimeout,
+                [latch] { latch->count_down(); });
   }
   latch->wait();
 }
@@ -379,12 +427,16 @@ std::vector<SuspendedExport> AttachmentTable::suspend_exports(PayloadWriter& pay
 
 ExportedVolume AttachmentTable::describe(const pb::AttachmentDocument& attachment) const {
   const std::filesystem::path socket_path = get_socket_path(socket_directory_, attachment);
-  const bool is_nbd = attachment.protocol() == pb::AttachmentDocument::NBD;
+  const FrontEndProtocol protocol = attachment.protocol();
   return {.id = attachment.id(),
           .name = attachment.name(),
           .zone = attachment.zone(),
-          .nbd_uri = is_nbd ? format_nbd_uri(socket_path) : "",
-          .vhost_user_socket = is_nbd ? "" : socket_path.string(),
+          .nbd_uri = protocol == pb::AttachmentDocument::NBD ? format_nbd_uri(socket_path) : "",
+          .vhost_user_socket =
+              protocol == pb::AttachmentDocument::VHOST_USER_BLK ? socket_path.string() : "",
+          .device_path = protocol == pb::AttachmentDocument::UBLK
+                             ? ublk::get_device_path(attachment.device_number())
+                             : "",
           .attachment_number = attachment.config().attachment_number()};
 }
 

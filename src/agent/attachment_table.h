@@ -9,6 +9,7 @@
 
 #include "agent/attachment_store.h"
 #include "agent/control_client.h"
+#include "agent/device_numbers.h"
 #include "agent/export_thread.h"
 #include "agent/front_end_protocol.h"
 
@@ -73,12 +74,17 @@ class AttachmentTable {
   void save_after_refresh(const std::string& volume_id,
                           absl::AnyInvocable<void(Result<ExportedVolume>)> on_done);
   // Returns a completion for an export's thread. `on_done` runs on the main loop, with
-  // DEADLINE_EXCEEDED if that completion does not run within a few seconds.
-  StatusCallback start_export_call(StatusCallback on_done);
+  // DEADLINE_EXCEEDED if that completion does not run within `timeout`.
+  StatusCallback start_export_call(Duration timeout, StatusCallback on_done);
+  void wait_for_device(const Entry& entry,
+                       absl::AnyInvocable<void(Result<ExportedVolume>)> on_done);
+  [[nodiscard]] Status check_unused(const Entry& entry) const;
+  [[nodiscard]] std::set<std::uint32_t> list_device_numbers() const;
   void remove_if_ended(const Entry& entry, absl::AnyInvocable<void(Result<bool>)> on_done);
   Status start_export(const pb::AttachmentDocument& attachment,
                       SuspendedExport* suspended = nullptr);
-  void stop_export(EntryMap::iterator entry, Duration drain_timeout, Callback on_stopped);
+  void stop_export(EntryMap::iterator entry, VolumeExport::DrainReason reason,
+                   Duration drain_timeout, Callback on_stopped);
   VolumeHandlers make_handlers(const std::string& volume_id, ExportThread::ExportId export_id);
   Entry* find_entry(const std::string& volume_id, ExportThread::ExportId export_id);
   void save_later(const std::string& volume_id);
@@ -89,7 +95,9 @@ class AttachmentTable {
 
   EventLoop& loop_;
   AttachmentStore store_;
+  const std::uint64_t lock_id_;
   std::filesystem::path socket_directory_;
+  DeviceNumbers device_numbers_;
   EntryMap entries_;
   // Callbacks that wait for the drain of a volume, by volume id.
   std::map<std::string, std::vector<Callback>> draining_;

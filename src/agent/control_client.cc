@@ -49,6 +49,10 @@ Result<TlsFiles> AgentClient::get_credential_paths() {
   return call<TlsFiles>({.target = "/v1/credentials"}, "");
 }
 
+Result<bool> AgentClient::query_ublk_support() {
+  return call<bool>({.target = "/v1/protocols/ublk"}, "/supports_resize");
+}
+
 Result<std::vector<ExportedVolume>> AgentClient::list_attachments() {
   return call<std::vector<ExportedVolume>>({.target = "/v1/attachments"}, "/attachments");
 }

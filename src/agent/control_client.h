@@ -18,6 +18,7 @@ struct ExportedVolume {
   // Only the protocol's own is not empty.
   std::string nbd_uri;
   std::string vhost_user_socket;
+  std::string device_path;
   std::uint64_t attachment_number = 0;
 };
 
@@ -36,6 +37,8 @@ class AgentClient {
   Result<AgentIdentity> get_identity();
   // For a program on this host that does its own I/O.
   Result<TlsFiles> get_credential_paths();
+  // Whether the host's kernel can resize a ublk device. Fails if the agent cannot serve one.
+  Result<bool> query_ublk_support();
   Result<std::vector<ExportedVolume>> list_attachments();
   // `attachment_json` is the API's attach reply. Idempotent. Without `protocol`, an existing
   // attachment keeps its own, and a new one uses NBD.

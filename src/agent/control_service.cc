@@ -4,6 +4,7 @@
 
 #include "agent/exported_volume_json.h"
 #include "client/attachment_document.h"
+#include "ublk/kernel_driver.h"
 
 namespace bulkhead {
 namespace {
@@ -68,6 +69,11 @@ Result<std::optional<FrontEndProtocol>> parse_protocol(const HttpTarget& target)
   return absl::InvalidArgumentError("the only parameter is protocol");
 }
 
+Result<bool> can_resize_ublk_device() {
+  BULKHEAD_ASSIGN_OR_RETURN(features, ublk::query_kernel_features());
+  return (features & ublk::kUpdateSizeFeature) != 0;
+}
+
 void handle_request(AttachmentTable& table, const AgentIdentity& identity,
                     const nlohmann::json& credential_paths, const HttpRequest& request,
                     HttpResponder respond) {
@@ -81,6 +87,9 @@ void handle_request(AttachmentTable& table, const AgentIdentity& identity,
   };
   if (is_call("GET", {"v1", "host"})) return respond(make_response(200, identity));
   if (is_call("GET", {"v1", "credentials"})) return respond(make_response(200, credential_paths));
+  if (is_call("GET", {"v1", "protocols", "ublk"})) {
+    return make_replier<bool>("supports_resize", std::move(respond))(can_resize_ublk_device());
+  }
   if (is_call("GET", {"v1", "attachments"})) {
     return respond(make_response(200, {{"attachments", table.list()}}));
   }

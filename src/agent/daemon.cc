@@ -30,12 +30,9 @@ std::int64_t get_default_thread_count() {
 
 // With a file system of this host on a volume, writeback depends on the agent. Without this flag,
 // an allocation of the agent could wait for that writeback, and deadlock. Later threads inherit it.
-void mark_as_io_flusher() {
-  if (::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) == 0) return;
-  spdlog::warn(
-      "{}; without CAP_SYS_RESOURCE, mounting a volume on this host can deadlock when memory is "
-      "low",
-      get_message(make_system_error(errno, "cannot set PR_SET_IO_FLUSHER")));
+Status mark_as_io_flusher() {
+  if (::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) == 0) return {};
+  return make_system_error(errno, "cannot set PR_SET_IO_FLUSHER");
 }
 
 // The successor opens no server connection before this process has exited, because it needs the
@@ -94,8 +91,14 @@ Status run_agent(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(config, ConfigReader::open(config_path));
   const auto [configured_socket_directory, state_directory, thread_count] =
       read_agent_config(config);
+  const Status flusher_status = mark_as_io_flusher();  // Before the log's thread starts.
   BULKHEAD_ASSIGN_OR_RETURN(daemon, Daemon::create(config, Role::kAgent));
-  mark_as_io_flusher();
+  if (!flusher_status.ok()) {
+    spdlog::warn(
+        "{}; without CAP_SYS_RESOURCE, mounting a volume on this host can deadlock when memory is "
+        "low",
+        get_message(flusher_status));
+  }
 
   const auto socket_directory =
       std::filesystem::absolute(configured_socket_directory).lexically_normal();

@@ -1,15 +1,26 @@
 #include "agent/export_thread.h"
 
+#include <algorithm>
+
 namespace bulkhead {
 
 ExportThread::ExportThread(IoContext context, std::uint64_t lock_id)
     : context_(std::move(context)),
       client_(*context_.loop, *context_.network, lock_id),
       memory_pool_(*context_.loop),
-      thread_([this] {
-        context_.loop->run();
-        exports_.clear();
-      }) {}
+      thread_([this] { run(); }) {}
+
+// The kernel's removal of a device waits for this thread's answers, and the thread's exit waits for
+// that removal.
+void ExportThread::run() {
+  context_.loop->run();
+  is_stopping_ = true;
+  while (std::ranges::any_of(
+      exports_, [](const auto& entry) { return entry.second.is_removing_endpoint(); })) {
+    context_.loop->run();
+  }
+  exports_.clear();
+}
 
 ExportThread::~ExportThread() {
   context_.loop->stop();
@@ -25,31 +36,33 @@ auto ExportThread::run_and_wait(Function function) {
 }
 
 Status ExportThread::add_export(ExportId id, const pb::AttachmentDocument& attachment,
-                                const std::filesystem::path& socket_path, VolumeHandlers handlers) {
+                                const EndpointAddress& address, VolumeHandlers handlers) {
   return run_and_wait([&] {
-    Status status = create_export(id, attachment, socket_path, std::move(handlers)).start();
+    Status status = create_export(id, attachment, address, std::move(handlers)).start();
     if (!status.ok()) exports_.erase(id);
     return status;
   });
 }
 
 void ExportThread::resume_export(ExportId id, pb::AttachmentDocument attachment,
-                                 std::filesystem::path socket_path, SuspendedExport suspended,
+                                 EndpointAddress address, SuspendedExport suspended,
                                  VolumeHandlers handlers) {
-  context_.loop->post([this, id, attachment = std::move(attachment),
-                       socket_path = std::move(socket_path), suspended = std::move(suspended),
-                       handlers = std::move(handlers)]() mutable {
-    create_export(id, attachment, socket_path, std::move(handlers)).resume(std::move(suspended));
+  context_.loop->post([this, id, attachment = std::move(attachment), address = std::move(address),
+                       suspended = std::move(suspended), handlers = std::move(handlers)]() mutable {
+    create_export(id, attachment, address, std::move(handlers)).resume(std::move(suspended));
   });
 }
 
 VolumeExport& ExportThread::create_export(ExportId id, const pb::AttachmentDocument& attachment,
-                                          const std::filesystem::path& socket_path,
-                                          VolumeHandlers handlers) {
+                                          const EndpointAddress& address, VolumeHandlers handlers) {
   return exports_
-      .try_emplace(id, *context_.loop, client_, memory_pool_, attachment, socket_path,
+      .try_emplace(id, *context_.loop, client_, memory_pool_, attachment, address,
                    std::move(handlers))
       .first->second;
+}
+
+void ExportThread::wait_for_endpoint(ExportId id, AttachedVolume::WriteCallback on_done) {
+  run_and_wait([&] { exports_.at(id).wait_for_endpoint(std::move(on_done)); });
 }
 
 void ExportThread::collect_payloads(PayloadWriter& payloads) {
@@ -82,12 +95,15 @@ void ExportThread::refresh_config(ExportId id, AttachedVolume::WriteCallback on_
   run_and_wait([&] { exports_.at(id).refresh_config(std::move(on_done)); });
 }
 
-void ExportThread::remove_export(ExportId id, Duration drain_timeout, Callback on_removed) {
+void ExportThread::remove_export(ExportId id, VolumeExport::DrainReason reason,
+                                 Duration drain_timeout, Callback on_removed) {
   run_and_wait([&] {
-    exports_.at(id).drain(drain_timeout, [this, id, on_removed = std::move(on_removed)]() mutable {
-      exports_.erase(id);
-      on_removed();
-    });
+    exports_.at(id).drain(reason, drain_timeout,
+                          [this, id, on_removed = std::move(on_removed)]() mutable {
+                            exports_.erase(id);
+                            on_removed();
+                            if (is_stopping_) context_.loop->stop();
+                          });
   });
 }
 

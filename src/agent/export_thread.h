@@ -22,13 +22,14 @@ class ExportThread {
   ExportThread& operator=(const ExportThread&) = delete;
   ~ExportThread();
 
-  // Returns when the socket accepts connections.
+  // Returns when a socket accepts connections. A device follows later.
   Status add_export(ExportId id, const pb::AttachmentDocument& attachment,
-                    const std::filesystem::path& socket_path, VolumeHandlers handlers);
+                    const EndpointAddress& address, VolumeHandlers handlers);
   // Returns at once, so that the threads resume their exports in parallel.
-  void resume_export(ExportId id, pb::AttachmentDocument attachment,
-                     std::filesystem::path socket_path, SuspendedExport suspended,
-                     VolumeHandlers handlers);
+  void resume_export(ExportId id, pb::AttachmentDocument attachment, EndpointAddress address,
+                     SuspendedExport suspended, VolumeHandlers handlers);
+  // `on_done` may never run if the export is removed first.
+  void wait_for_endpoint(ExportId id, AttachedVolume::WriteCallback on_done);
   void collect_payloads(PayloadWriter& payloads);
   std::future<SuspendedExport> suspend_export(ExportId id, PayloadWriter& payloads);
   std::size_t count_clients(ExportId id);
@@ -36,7 +37,8 @@ class ExportThread {
   // `on_done` may never run if the export is removed first.
   void refresh_config(ExportId id, AttachedVolume::WriteCallback on_done);
   // Returns when the socket is gone. `on_removed` runs after the export has drained.
-  void remove_export(ExportId id, Duration drain_timeout, Callback on_removed);
+  void remove_export(ExportId id, VolumeExport::DrainReason reason, Duration drain_timeout,
+                     Callback on_removed);
   // `on_settled` never runs if the export is removed first.
   void settle_export(ExportId id, Callback on_settled);
   void add_controllers(std::string zone, std::vector<std::string> addresses);
@@ -45,14 +47,16 @@ class ExportThread {
  private:
   template <typename Function>
   auto run_and_wait(Function function);
+  void run();
 
   VolumeExport& create_export(ExportId id, const pb::AttachmentDocument& attachment,
-                              const std::filesystem::path& socket_path, VolumeHandlers handlers);
+                              const EndpointAddress& address, VolumeHandlers handlers);
 
   IoContext context_;
   BlockClient client_;
   MemoryPool memory_pool_;
   std::map<ExportId, VolumeExport> exports_;
+  bool is_stopping_ = false;
   std::thread thread_;
 };
 

@@ -9,6 +9,7 @@ namespace bulkhead {
 // The field that tells a client where to connect.
 inline std::pair<std::string, std::string> get_endpoint_field(const ExportedVolume& volume) {
   if (!volume.vhost_user_socket.empty()) return {"vhost_user_socket", volume.vhost_user_socket};
+  if (!volume.device_path.empty()) return {"device_path", volume.device_path};
   return {"nbd_uri", volume.nbd_uri};
 }
 
@@ -26,6 +27,7 @@ inline void from_json(const nlohmann::json& fields, ExportedVolume& volume) {
             .zone = fields.value("zone", ""),
             .nbd_uri = fields.value("nbd_uri", ""),
             .vhost_user_socket = fields.value("vhost_user_socket", ""),
+            .device_path = fields.value("device_path", ""),
             .attachment_number = fields.value("attachment_number", std::uint64_t{0})};
 }
 

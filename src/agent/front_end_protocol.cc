@@ -10,8 +10,8 @@ Result<FrontEndProtocol> parse_front_end_protocol(std::string_view name) {
       absl::StrReplaceAll(absl::AsciiStrToUpper(std::string(name)), {{"-", "_"}});
   FrontEndProtocol protocol{};
   if (pb::AttachmentDocument::Protocol_Parse(value_name, &protocol)) return protocol;
-  return make_error(StatusCode::kInvalidArgument, "protocol {:?} is not nbd or vhost-user-blk",
-                    name);
+  return make_error(StatusCode::kInvalidArgument,
+                    "protocol {:?} is not nbd, vhost-user-blk or ublk", name);
 }
 
 std::string format_front_end_protocol(FrontEndProtocol protocol) {

@@ -10,7 +10,7 @@ namespace bulkhead {
 
 using FrontEndProtocol = pb::AttachmentDocument::Protocol;
 
-// The name is "nbd" or "vhost-user-blk", in any letter case.
+// The name is "nbd", "vhost-user-blk" or "ublk", in any letter case.
 Result<FrontEndProtocol> parse_front_end_protocol(std::string_view name);
 std::string format_front_end_protocol(FrontEndProtocol protocol);
 

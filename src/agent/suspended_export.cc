@@ -39,6 +39,10 @@ std::string_view choose_format_name(const std::vector<SuspendedExport>& exports)
   return kCompatibleFormatName;
 }
 
+bool has_descriptors(const SuspendedExport& entry) {
+  return entry.state.attachment().protocol() != pb::AttachmentDocument::UBLK;
+}
+
 bool has_attachments(const FileDescriptor& file) {
   protobuf::io::FileInputStream input(file.get(), kFileBufferSize);
   pb::SavedExport first;
@@ -53,7 +57,7 @@ Result<FileDescriptor> write_states(const std::vector<SuspendedExport>& exports)
   protobuf::io::FileOutputStream output(file.get(), kFileBufferSize);
   for (const SuspendedExport& entry : exports) {
     pb::SavedExport state = entry.state;
-    for (int index = 0; index < state.connections_size(); ++index) {
+    for (int index = 0; has_descriptors(entry) && index < state.connections_size(); ++index) {
       state.mutable_connections(index)->set_further_descriptor_count(
           entry.descriptors[index].size() - 1);
     }
@@ -76,19 +80,25 @@ Result<std::vector<SuspendedExport>> read_exports(std::deque<FileDescriptor> des
   const Status mismatch =
       absl::DataLossError("the previous agent's saved exports do not match their descriptors");
   std::vector<SuspendedExport> exports;
-  while (!descriptors.empty()) {
+  bool is_at_end = false;
+  for (pb::SavedExport state;
+       protobuf::util::ParseDelimitedFromZeroCopyStream(&state, &input, &is_at_end);) {
     SuspendedExport& entry = exports.emplace_back();
+    entry.state = std::exchange(state, {});
     entry.payloads = payloads;
-    entry.listener = take_descriptor();
-    if (!protobuf::util::ParseDelimitedFromZeroCopyStream(&entry.state, &input, nullptr)) {
-      return mismatch;
+    if (!has_descriptors(entry)) {
+      entry.descriptors.resize(entry.state.connections_size());
+      continue;
     }
+    if (descriptors.empty()) return mismatch;
+    entry.listener = take_descriptor();
     for (const pb::SavedConnection& connection : entry.state.connections()) {
       if (connection.further_descriptor_count() >= descriptors.size()) return mismatch;
       auto& own = entry.descriptors.emplace_back(connection.further_descriptor_count() + 1);
       std::ranges::generate(own, take_descriptor);
     }
   }
+  if (!is_at_end || !descriptors.empty()) return mismatch;
   return exports;
 }
 
@@ -108,7 +118,7 @@ Result<FileDescriptor> pack_exports(const std::vector<SuspendedExport>& exports,
                                             std::array{file.get(), payloads.get_file().get()}));
   std::vector<int> descriptors;
   for (const SuspendedExport& entry : exports) {
-    descriptors.push_back(entry.listener.get());
+    if (has_descriptors(entry)) descriptors.push_back(entry.listener.get());
     for (const std::vector<FileDescriptor>& own : entry.descriptors) {
       for (const FileDescriptor& descriptor : own) descriptors.push_back(descriptor.get());
     }

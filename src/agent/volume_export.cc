@@ -4,6 +4,8 @@
 
 #include "client/attachment_document.h"
 #include "nbd/socket_server.h"
+#include "ublk/device_server.h"
+#include "ublk/kernel_driver.h"
 #include "vhost_user/device_server.h"
 
 namespace bulkhead {
@@ -13,7 +15,12 @@ constexpr Duration kSessionCheckInterval = std::chrono::seconds(4);
 
 std::unique_ptr<FrontEnd> create_front_end(EventLoop& loop, VolumeServer& server,
                                            const pb::AttachmentDocument& attachment,
-                                           const std::filesystem::path& socket_path) {
+                                           const EndpointAddress& address) {
+  const auto& [socket_path, device] = address;
+  if (attachment.protocol() == pb::AttachmentDocument::UBLK) {
+    return std::make_unique<ublk::DeviceServer>(
+        server, ublk::create_kernel_driver(loop, device.number), device);
+  }
   if (attachment.protocol() == pb::AttachmentDocument::VHOST_USER_BLK) {
     return std::make_unique<vhost_user::DeviceServer>(loop, server, socket_path, attachment.id());
   }
@@ -24,14 +31,14 @@ std::unique_ptr<FrontEnd> create_front_end(EventLoop& loop, VolumeServer& server
 }  // namespace
 
 VolumeExport::VolumeExport(EventLoop& loop, BlockClient& client, MemoryPool& memory_pool,
-                           const pb::AttachmentDocument& attachment,
-                           const std::filesystem::path& socket_path, VolumeHandlers handlers)
+                           const pb::AttachmentDocument& attachment, const EndpointAddress& address,
+                           VolumeHandlers handlers)
     : loop_(loop),
       attachment_(attachment),
       server_(loop, memory_pool,
               client.open_volume(to_volume_attachment(attachment),
                                  track_attachment(std::move(handlers)))),
-      front_end_(create_front_end(loop, server_, attachment, socket_path)),
+      front_end_(create_front_end(loop, server_, attachment, address)),
       session_timer_(loop),
       drain_timer_(loop) {
   schedule_session_check();
@@ -86,13 +93,23 @@ void VolumeExport::suspend(PayloadWriter& payloads, VolumeServer::SuspendCallbac
                   });
 }
 
-void VolumeExport::drain(Duration timeout, Callback on_drained) {
-  front_end_.reset();
+// A callback of the volume or of the front end must not destroy the export, hence the timer.
+void VolumeExport::drain(DrainReason reason, Duration timeout, Callback on_drained) {
+  front_end_->close_endpoint();
   on_drained_ = std::move(on_drained);
+  const auto finish = [this, reason] { finish_drain(reason); };
+  drain_timer_.start(timeout, finish);
+  server_.drain([this, finish] {
+    if (!is_removing_endpoint_) drain_timer_.start(Duration::zero(), finish);
+  });
+}
+
+void VolumeExport::finish_drain(DrainReason reason) {
   const auto report_drained = [this] { std::exchange(on_drained_, nullptr)(); };
-  drain_timer_.start(timeout, report_drained);
-  // A callback of the volume must not destroy it.
-  server_.drain([this, report_drained] { drain_timer_.start(Duration::zero(), report_drained); });
+  if (reason == DrainReason::kExit) return report_drained();
+  is_removing_endpoint_ = true;
+  front_end_->remove_endpoint(
+      [this, report_drained] { drain_timer_.start(Duration::zero(), report_drained); });
 }
 
 }  // namespace bulkhead

@@ -7,19 +7,32 @@
 #include "front_end/volume_server.h"
 #include "io/event_loop.h"
 #include "protocol/attachment.pb.h"
+#include "ublk/device.h"
 
 namespace bulkhead {
+
+// Only the part for the attachment's protocol is used.
+struct EndpointAddress {
+  std::filesystem::path socket_path;
+  ublk::DeviceIdentity device;
+};
 
 // One attached volume and its front end.
 class VolumeExport {
  public:
   VolumeExport(EventLoop& loop, BlockClient& client, MemoryPool& memory_pool,
-               const pb::AttachmentDocument& attachment, const std::filesystem::path& socket_path,
+               const pb::AttachmentDocument& attachment, const EndpointAddress& address,
                VolumeHandlers handlers);
   VolumeExport(const VolumeExport&) = delete;
   VolumeExport& operator=(const VolumeExport&) = delete;
 
+  // Whether the attachment has ended, or only this process.
+  enum class DrainReason { kDetach, kExit };
+
   Status start();
+  void wait_for_endpoint(AttachedVolume::WriteCallback on_done) {
+    front_end_->wait_for_endpoint(std::move(on_done));
+  }
   // Instead of start(): continues the export of the previous agent process.
   void resume(SuspendedExport suspended);
   void collect_payloads(PayloadWriter& payloads) const { server_.collect_payloads(payloads); }
@@ -36,20 +49,24 @@ class VolumeExport {
   void refresh_config(AttachedVolume::WriteCallback on_done) {
     server_.get_volume().refresh_config(std::move(on_done));
   }
-  // Removes the endpoint and answers the requests in progress. `on_drained` runs when the volume is
-  // settled or `timeout` has passed, and may destroy the export.
-  void drain(Duration timeout, Callback on_drained);
+  // Closes the endpoint and answers the requests in progress, until the volume is settled or
+  // `timeout` has passed. `on_drained` may destroy the export.
+  void drain(DrainReason reason, Duration timeout, Callback on_drained);
+  // The export must not be destroyed meanwhile.
+  [[nodiscard]] bool is_removing_endpoint() const { return is_removing_endpoint_; }
 
  private:
   VolumeHandlers track_attachment(VolumeHandlers handlers);
   void schedule_session_check();
+  void finish_drain(DrainReason reason);
 
   EventLoop& loop_;
   pb::AttachmentDocument attachment_;  // With every config that the volume has reported.
   VolumeServer server_;
-  std::unique_ptr<FrontEnd> front_end_;  // Null once the export drains.
+  std::unique_ptr<FrontEnd> front_end_;
   Timer session_timer_;
   Callback on_drained_;
+  bool is_removing_endpoint_ = false;
   Timer drain_timer_;
 };
 

@@ -10,6 +10,7 @@
 #include "cli/snapshot_resolver.h"
 #include "cli/volume_resolver.h"
 #include "cli/volume_view.h"
+#include "ublk/host_devices.h"
 
 namespace bulkhead {
 namespace {
@@ -59,14 +60,23 @@ std::string get_protocol_name(const CliSession& session) {
 // An agent of release 0.4.0 ignores the protocol.
 Status check_protocol(const CliSession& session, const ExportedVolume& exported) {
   if (!session.arguments.has("--protocol")) return {};
-  const FrontEndProtocol actual = exported.nbd_uri.empty() ? pb::AttachmentDocument::VHOST_USER_BLK
-                                                           : pb::AttachmentDocument::NBD;
+  FrontEndProtocol actual = pb::AttachmentDocument::NBD;
+  if (!exported.vhost_user_socket.empty()) actual = pb::AttachmentDocument::VHOST_USER_BLK;
+  if (!exported.device_path.empty()) actual = pb::AttachmentDocument::UBLK;
   BULKHEAD_ASSIGN_OR_RETURN(requested, parse_front_end_protocol(get_protocol_name(session)));
   if (requested == actual) return {};
   return make_error(StatusCode::kFailedPrecondition,
                     "the agent serves {} through {}\nDetach it, upgrade the agent if it is older "
                     "than this program, and attach it again.",
                     exported.name, format_front_end_protocol(actual));
+}
+
+// Before the API call, so that a host without ublk does not reserve the volume.
+Status check_ublk_support(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
+  Status status = agent->query_ublk_support().status();
+  if (!absl::IsUnimplemented(status)) return status;
+  return absl::FailedPreconditionError("the agent does not know ublk\nUpgrade it.");
 }
 
 Result<ExportedVolume> attach_to_agent(const CliSession& session, AgentClient& agent,
@@ -101,14 +111,14 @@ Result<json> detach_from_this_host(const CliSession& session) {
   // The servers settle any write that remains.
   if (const Status status = exported ? agent->settle_attachment(*exported) : Status();
       !status.ok()) {
-    return add_remedy(
-        Result<json>(status), StatusCode::kFailedPrecondition,
-        "Stop the guest or disconnect the client first. With --force, its requests fail.");
+    return add_remedy(Result<json>(status), StatusCode::kFailedPrecondition,
+                      "Stop the guest, unmount the device or disconnect the client first. With "
+                      "--force, its requests fail.");
   }
   BULKHEAD_ASSIGN_OR_RETURN(detached, call_for_agent(session, volume, "/detach", identity));
   if (const Status status = exported ? agent->remove_attachment(*exported) : Status();
       !status.ok()) {
-    print_note(fmt::format("The volume's socket remains, and fails all requests: {}",
+    print_note(fmt::format("The volume's socket or device remains, and fails all requests: {}",
                            get_message(status)));
   }
   return detached;
@@ -228,7 +238,9 @@ Status detach_snapshot(const CliSession& session) {
 
 Status attach_volume(const CliSession& session) {
   if (session.arguments.has("--protocol")) {
-    BULKHEAD_RETURN_IF_ERROR(parse_front_end_protocol(get_protocol_name(session)).status());
+    BULKHEAD_ASSIGN_OR_RETURN(protocol, parse_front_end_protocol(get_protocol_name(session)));
+    if (protocol == pb::AttachmentDocument::UBLK)
+      BULKHEAD_RETURN_IF_ERROR(check_ublk_support(session));
   }
   if (names_snapshot(session) || session.arguments.has("--read-only"))
     return attach_snapshot(session);
@@ -250,6 +262,18 @@ Status detach_volume(const CliSession& session) {
                             is_forced ? detach_by_force(session) : detach_from_this_host(session));
   return print_result(session.arguments, volume,
                       fmt::format("Detached {}.", get_qualified_name(volume)));
+}
+
+void note_fixed_device_size(const CliSession& session, const json& volume) {
+  const auto agent = connect_to_agent(session);
+  if (!agent.ok() || ublk::list_device_numbers().empty()) return;
+  const auto exported = find_export(**agent, volume).value_or(std::nullopt);
+  if (!exported || exported->device_path.empty() || (*agent)->query_ublk_support().value_or(true))
+    return;
+  print_note(
+      fmt::format("{} gets the new size at the next attach, because only Linux 6.16 and later can "
+                  "resize a ublk device.",
+                  exported->device_path));
 }
 
 Status hand_back_volume(const CliSession& session) {

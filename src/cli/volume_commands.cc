@@ -202,6 +202,7 @@ Status resize_volume(const CliSession& session) {
       session.arguments.parse_into("--size", parse_volume_size, body["size_bytes"]));
   BULKHEAD_ASSIGN_OR_RETURN(current, fetch_volume(session, UncertainName::kRefuse));
   BULKHEAD_ASSIGN_OR_RETURN(volume, change_volume(session, current, "PATCH", "", body));
+  note_fixed_device_size(session, volume);
   return print_result(session.arguments, volume, format_volume);
 }
 
@@ -278,12 +279,12 @@ CommandList list_volume_commands() {
                        explain_volume),
       make_api_command(
           {"volume attach",
-           "Attach a volume to this host's agent and print its NBD URI or socket",
+           "Attach a volume to this host's agent and print its NBD URI, socket or device",
            "volume attach db",
            {name,
             zone,
             tenant,
-            {"--protocol", kOptional, "PROTOCOL", "nbd (default) or vhost-user-blk"},
+            {"--protocol", kOptional, "PROTOCOL", "nbd (default), vhost-user-blk or ublk"},
             {"--read-only", kFlag, "", "Attach a snapshot; NAME is then VOLUME@SNAPSHOT"},
             {"--migrate", kFlag, "",
              "Attach as a live migration's destination; its first write takes over"}}},

@@ -16,6 +16,7 @@ class SocketFrontEnd : public FrontEnd {
       : loop_(loop), server_(server), socket_path_(std::move(socket_path)) {}
 
   Status create_endpoint() final;
+  void close_endpoint() final { listener_.reset(); }
   void release_endpoint(SuspendedExport& suspended) final;
   Status adopt_endpoint(SuspendedExport& suspended) final;
 

@@ -4,7 +4,8 @@
 #include <cstdint>
 #include <span>
 #include <string>
-#include <type_traits>
+
+#include "common/bytes.h"
 
 // The messages of the vhost-user protocol (docs/interop/vhost-user.rst in QEMU), and the split ring
 // of virtio 1.2, section 2.7. The client is the hypervisor, and the driver is in its guest.
@@ -125,12 +126,6 @@ inline constexpr std::uint16_t kDescriptorHasNext = 1;
 inline constexpr std::uint16_t kDescriptorIsWritable = 2;
 inline constexpr std::uint16_t kDescriptorIsIndirect = 4;
 inline constexpr std::uint16_t kAvailableNoInterrupt = 1;
-
-template <typename Value>
-std::span<std::uint8_t> view_as_bytes(Value& value) {
-  static_assert(std::is_trivially_copyable_v<Value>);
-  return {reinterpret_cast<std::uint8_t*>(&value), sizeof(value)};
-}
 
 template <typename... Values>
 std::string encode_values(Values... values) {

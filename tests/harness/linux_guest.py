@@ -1,20 +1,32 @@
 """A QEMU guest with Debian's kernel, busybox, nbd-client and socat, driven through its console."""
 
 import fcntl
+import lzma
 import re
 import select
 import shutil
 import subprocess
 import tempfile
 from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 from harness.cli import BINARY_DIRECTORY, REPOSITORY_ROOT
 
-KERNEL_DIRECTORY = BINARY_DIRECTORY.parent / "guest-kernel"
-MODULE_NAMES = (
+
+@dataclass(frozen=True)
+class Kernel:
+    metapackage_name: str
+    directory: Path
+    module_names: Sequence[str]
+
+
+COMMON_MODULE_NAMES = ("virtio_blk", "failover", "net_failover", "virtio_net", "nbd")
+DEFAULT_KERNEL = Kernel("linux-image-cloud-amd64", BINARY_DIRECTORY.parent / "guest-kernel", (
     "virtio", "virtio_ring", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
-    "virtio_blk", "failover", "net_failover", "virtio_net", "nbd")
+    *COMMON_MODULE_NAMES))
+UBLK_KERNEL = Kernel("linux-image-6.12-cloud-amd64", BINARY_DIRECTORY.parent / "guest-kernel-6.12",
+                     ("ublk_drv", *COMMON_MODULE_NAMES))
 PROGRAM_PATHS = ("/bin/busybox", "/sbin/nbd-client", "/usr/bin/socat")
 CONSOLE_TIMEOUT_SECONDS = 180
 # With TCG, a migration in QEMU before 9.0 can miss writes to a memory of a multiple of 256 KiB.
@@ -23,7 +35,7 @@ MEMORY_SIZE = "262152K"
 KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests init_on_alloc=0"
 
 
-def download_package(directory: Path) -> Path:
+def download_package(metapackage_name: str, directory: Path) -> Path:
     """Uses package lists of its own: the machine's may be absent or stale, and belong to root."""
     (directory / "lists").mkdir()
     options = ["-qq", "-o", f"Dir::State::Lists={directory}/lists", "-o", f"Dir::Cache={directory}",
@@ -31,27 +43,30 @@ def download_package(directory: Path) -> Path:
     # An unreachable third-party source fails the update, but not the download.
     subprocess.run(["apt-get", *options, "update"])
     dependencies = subprocess.check_output(
-        ["apt-cache", *options, "depends", "linux-image-cloud-amd64"], text=True)
-    package_name = re.findall(r"linux-image-\d\S+", dependencies)[0]
+        ["apt-cache", *options, "depends", metapackage_name], text=True)
+    package_name = re.findall(r"Depends: (linux-image-\d\S+)", dependencies)[0]
     subprocess.run(["apt-get", *options, "download", package_name], cwd=directory, check=True)
     return next(directory.glob("*.deb"))
 
 
-def download_kernel() -> None:
+def download_kernel(kernel: Kernel) -> None:
     """Unpacks the package once. Installing it would add a kernel to this machine's boot menu."""
-    with open(KERNEL_DIRECTORY.with_suffix(".lock"), "w") as lock:
+    with open(f"{kernel.directory}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if KERNEL_DIRECTORY.exists():
+        if kernel.directory.exists():
             return
-        with tempfile.TemporaryDirectory(dir=KERNEL_DIRECTORY.parent) as name:
+        with tempfile.TemporaryDirectory(dir=kernel.directory.parent) as name:
             directory = Path(name)
-            subprocess.run(["dpkg", "-x", download_package(directory), directory], check=True)
+            package_path = download_package(kernel.metapackage_name, directory)
+            subprocess.run(["dpkg", "-x", package_path, directory], check=True)
             (directory / "kernel/modules").mkdir(parents=True)
             next(directory.glob("boot/vmlinuz-*")).rename(directory / "kernel/vmlinuz")
-            for module_name in MODULE_NAMES:
-                module_path = next(directory.glob(f"lib/modules/**/{module_name}.ko"))
-                module_path.rename(directory / "kernel/modules" / module_path.name)
-            (directory / "kernel").rename(KERNEL_DIRECTORY)
+            for module_name in kernel.module_names:
+                module_path = next(directory.glob(f"**/lib/modules/**/{module_name}.ko*"))
+                content = module_path.read_bytes()
+                (directory / f"kernel/modules/{module_name}.ko").write_bytes(
+                    lzma.decompress(content) if module_path.suffix == ".xz" else content)
+            (directory / "kernel").rename(kernel.directory)
 
 
 def copy_programs(paths: Sequence[str], root: Path) -> None:
@@ -60,10 +75,10 @@ def copy_programs(paths: Sequence[str], root: Path) -> None:
         subprocess.run(["cp", "--dereference", "--parents", path, root], check=True)
 
 
-def build_initramfs(directory: Path) -> Path:
+def build_initramfs(kernel: Kernel, directory: Path) -> Path:
     """Includes the files that are already in `directory`/initramfs."""
     root = directory / "initramfs"
-    shutil.copytree(KERNEL_DIRECTORY / "modules", root / "modules")
+    shutil.copytree(kernel.directory / "modules", root / "modules")
     shutil.copy(REPOSITORY_ROOT / "tests/integration/guest/init", root)
     for name in ("dev", "proc", "sys", "mnt"):
         (root / name).mkdir()
@@ -76,12 +91,14 @@ def build_initramfs(directory: Path) -> Path:
 class LinuxGuest:
     """As a context manager it boots, and is then killed."""
 
-    def __init__(self, directory: Path, qemu_options: Sequence[str]) -> None:
-        download_kernel()
+    def __init__(self, directory: Path, qemu_options: Sequence[str],
+                 kernel: Kernel = DEFAULT_KERNEL) -> None:
+        download_kernel(kernel)
         self.qemu = subprocess.Popen(
             ["qemu-system-x86_64", "-accel", "tcg", "-m", MEMORY_SIZE, "-nodefaults",
              "-no-reboot", "-display", "none", "-serial", "stdio",
-             "-kernel", KERNEL_DIRECTORY / "vmlinuz", "-initrd", build_initramfs(directory),
+             "-kernel", kernel.directory / "vmlinuz",
+             "-initrd", build_initramfs(kernel, directory),
              "-append", KERNEL_OPTIONS, *qemu_options],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 

@@ -1,46 +1,11 @@
 """The packaged unit of the agent, under systemd in a guest, with the kernel's NBD client."""
 
 import json
-import shutil
-import subprocess
 
-from harness import BINARY_DIRECTORY, REPOSITORY_ROOT, connect_nbd, read_range
+from harness import connect_nbd, read_range
+from harness.agent_guest import install_systemd_and_agent, start_systemd
 from harness.api import Api
-from harness.linux_guest import LinuxGuest, copy_programs
-
-CONSOLE_UNIT = """[Unit]
-DefaultDependencies=no
-[Service]
-ExecStart=/bin/sh /console
-StandardInput=tty-force
-"""
-CONFIG = """name = "agent-1"
-socket_directory = "/run/bulkhead"
-state_directory = "/var/lib/bulkhead/agent"
-"""
-
-
-def install_systemd_and_agent(root, agent_directory):
-    for path in ("etc/systemd/system", "run", "tmp", "var/tmp", "var/lib/bulkhead/agent"):
-        (root / path).mkdir(parents=True)
-    program = BINARY_DIRECTORY / "bulkhead"
-    copy_programs(["/lib/systemd/systemd", "/usr/bin/systemctl", str(program)], root)
-    (root / program.relative_to("/")).rename(root / "usr/bin/bulkhead")
-    subprocess.run(["strip", root / "usr/bin/bulkhead"], check=True)
-    units = root / "etc/systemd/system"
-    shutil.copytree(REPOSITORY_ROOT / "deploy/systemd", units, dirs_exist_ok=True)
-    (units / "sysinit.target").write_text("[Unit]\n")
-    (units / "console.service").write_text(CONSOLE_UNIT)
-    init = (REPOSITORY_ROOT / "tests/integration/guest/init").read_text()
-    (root / "console").write_text(init[init.index("stty"):])
-    (root / "etc/passwd").write_text("root:x:0:0::/:/bin/sh\nbulkhead:x:99:99::/:/bin/sh\n")
-    (root / "etc/group").write_text("root:x:0:\nbulkhead:x:99:\n")
-    (root / "etc/machine-id").write_text("1" * 32 + "\n")
-    shutil.copytree(agent_directory, root / "etc/bulkhead/agent")
-    config_path = root / "etc/bulkhead/agent/config.toml"
-    config_path.write_text(CONFIG + "".join(
-        line for line in config_path.read_text().splitlines(keepends=True)
-        if not line.startswith(("name ", "socket_directory", "state_directory"))))
+from harness.linux_guest import LinuxGuest
 
 
 def test_restart_keeps_the_kernel_device_even_through_a_failed_start(start_cluster, tmp_path):
@@ -59,8 +24,7 @@ def test_restart_keeps_the_kernel_device_even_through_a_failed_start(start_clust
     with LinuxGuest(tmp_path, ["-m", "768", "-cpu", "max",
                                "-netdev", f"user,id=relay,restrict=on{relays}",
                                "-device", "virtio-net-pci,netdev=relay,romfile="]) as guest:
-        guest.run_command("exec /lib/systemd/systemd --unit=console.service --log-target=kmsg")
-        guest.run_command("export PATH=/bin:/usr/bin SYSTEMD_PAGER=; chown -R 99 /etc/bulkhead")
+        start_systemd(guest)
         guest.run_command("ifconfig eth0 10.0.2.15 up")
         for port in addresses:
             guest.run_command(f"socat -lf /dev/null TCP-LISTEN:{port},fork TCP:10.0.2.100:{port} &")

@@ -42,6 +42,22 @@ TEST(SuspendedExportTest, ExportsKeepTheirSocketsAndAreUnpackedOnlyOnce) {
   EXPECT_TRUE(unpack_exports(queue).value().empty());
 }
 
+TEST(SuspendedExportTest, UblkExportsNeedNoDescriptor) {
+  std::vector<SuspendedExport> exports(3);
+  for (const std::size_t index : {0, 2}) {
+    exports[index].state.mutable_attachment()->set_protocol(pb::AttachmentDocument::UBLK);
+    exports[index].state.add_connections();
+    exports[index].descriptors.emplace_back();
+  }
+  exports[1].state.mutable_attachment();
+  exports[1].listener = FileDescriptor(::eventfd(7, 0));
+  PayloadWriter payloads;
+  exports = unpack_exports(pack_exports(exports, payloads).value()).value();
+  ASSERT_EQ(exports.size(), 3);
+  EXPECT_EQ(read_counter(exports[1].listener), 7);
+  EXPECT_EQ(exports[2].descriptors.size(), 1);
+}
+
 TEST(SuspendedExportTest, StateWithoutAttachmentIsRefusedAndStaysQueued) {
   std::vector<SuspendedExport> exports(1);
   exports[0].listener = FileDescriptor(::eventfd(0, 0));

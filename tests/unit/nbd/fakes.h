@@ -88,6 +88,7 @@ class FakeFrontEnd final : public FrontEnd {
   }
 
   Status create_endpoint() override { return {}; }
+  void close_endpoint() override {}
   void release_endpoint(SuspendedExport&) override {}
   Status adopt_endpoint(SuspendedExport&) override { return {}; }
   void restore_connection(const pb::SavedConnection& saved, std::vector<FileDescriptor>,
