@@ -5,8 +5,8 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { limit = int($$2 / 1572864)
           print (limit < 1 ? 1 : limit < cores ? limit : cores) }' /proc/meminfo)
 # A test's cluster has a dozen processes or more, but mostly waits: two cores can run two tests.
 PYTEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 2 : $(JOBS) / 4 )))
-# An exclusive test uses up to 2 cores and 4 GiB. It gets twice as many cores.
-EXCLUSIVE_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 1 : $(JOBS) / 4 )))
+# An exclusive test uses up to 2 cores and 4 GiB. It gets five cores, which a shared host may halve.
+EXCLUSIVE_JOBS ?= $(shell echo $$(( $(JOBS) < 10 ? 1 : $(JOBS) / 5 )))
 # Compiles each component's files in batches: faster from scratch, slower after an edit.
 UNITY_BUILD ?= OFF
 BUILD_DIRECTORY ?= build

@@ -52,6 +52,19 @@ Raising the whole control plane, as the stand-in does, gave 23 to 46 ms. But it 
 plane above its servers. In one of six runs on overloaded cores, a create was then refused for the
 space that 131 degraded volumes would need.
 
+## P5 on a shared host
+
+One CI run failed P5 in three scenarios that ran at the same time. The other scenarios passed, and none took longer than usual. Its log had no values, so the test now prints them.
+
+| Eight scenarios at once, beside compilers | Healthy zones' p50; p99, ms |
+|---|---|
+| No stolen processor time | 4 to 5; 10 to 14 |
+| The hypervisor steals 30 to 57% | 8 to 31; 57 to 139, and once 229 |
+
+The first guess was the disk, but these clusters are on a tmpfs. Two causes remain, and neither is proven. Stolen time slows every hop of a call, so six scenarios now run at once instead of eight.
+One suspension of the machine for 0.6 s would fail exactly the scenarios that are measuring, because nine late calls are 1% of such a run. The probe now omits time in which it ran on none
+of its processors for 150 ms. Omitting the suspensions of any one processor was rejected: it would excuse most of a run under heavy stealing. So was repeating a failed run.
+
 ## Random sequences
 
 RapidCheck, the fuzzers and the simulator are seeded, so they cannot fail by chance, but any change
