@@ -49,6 +49,11 @@ add_model_controls(barrier BUGS READ_WITHOUT_SESSION REUSE_CHECK IGNORE_EXIT)
 add_model_test(barrier source_without_agent_id holds LACKS_AGENT_ID=1)
 add_model_controls(barrier MACROS LACKS_AGENT_ID=1 BUGS KEEP_UNANNOUNCED_WRITE)
 
+add_model_test(resending in_flight_table holds)
+add_model_test(resending kernel holds KERNEL_TRACKS=1)
+add_model_controls(resending BUGS TRUST_USED_INDEX KEEP_ANSWERED_MARK UNMARK_BEFORE_ANSWER
+                   NO_BARRIER_AT_CLOSE NO_BARRIER_AT_UPGRADE KEEP_EARLIER_WRITER)
+
 add_model_test(relay two_relays holds MAX_SYNC_COUNT=5)
 add_model_test(relay witness fails WITNESS=1)
 add_model_controls(relay BUGS ACCEPT_DELAYED_SYNC STALE_SYNC_ID EVICT_ON_OPEN KEEP_PAIRING)
