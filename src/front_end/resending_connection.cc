@@ -45,7 +45,17 @@ void ResendingConnection::resume_requests() {
   handle_resumption();
 }
 
+// A guest may have learned of a resize on another host, before a live migration.
 void ResendingConnection::add_request(std::unique_ptr<BlockRequest> request) {
+  if (check_request_range(request->range, volume_.get_size()).ok()) {
+    return enqueue_request(std::move(request));
+  }
+  volume_.refresh_config(scope_.wrap([this, request = std::move(request)](const Status&) mutable {
+    enqueue_request(std::move(request));
+  }));
+}
+
+void ResendingConnection::enqueue_request(std::unique_ptr<BlockRequest> request) {
   // No piece of a request that ends past the volume's size may take effect.
   Status status = check_request_range(request->range, volume_.get_size());
   StartQueue& queue = request->kind == BlockRequest::Kind::kRead ? reads_ : writes_;

@@ -40,7 +40,8 @@ class ResendingConnection : public FrontEndConnection {
   void resume_requests() final;
 
  protected:
-  // The request starts from the event loop. Writes start in the order of the calls.
+  // The request starts from the event loop. Writes within the volume's known size start in the
+  // order of the calls.
   void add_request(std::unique_ptr<BlockRequest> request);
   [[nodiscard]] bool is_suspending() const { return is_suspending_; }
 
@@ -76,6 +77,7 @@ class ResendingConnection : public FrontEndConnection {
     std::optional<MemoryReservation> granted_memory;
   };
 
+  void enqueue_request(std::unique_ptr<BlockRequest> request);
   void schedule_start();
   void start_pieces(StartQueue& queue);
   void start_piece(Handle entry, ByteRange piece, MemoryReservation memory);

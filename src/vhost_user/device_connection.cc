@@ -92,7 +92,7 @@ void DeviceConnection::start() {
 // reconnection. So each start of the queues checks the size too.
 void DeviceConnection::handle_resize() {
   if (is_closed() || back_end_channel_ == nullptr || !queues_.has_started_queue() ||
-      announced_size_ == volume_.get_size()) {
+      size_check_count_ > 0 || announced_size_ == volume_.get_size()) {
     return;
   }
   const std::string message = encode_message(kConfigChanged, 0, {});
@@ -137,8 +137,14 @@ void DeviceConnection::handle_progress() {
 
 void DeviceConnection::update_queues() {
   if (is_closed()) return;
+  const bool had_started_queue = queues_.has_started_queue();
   queues_.set_running(is_size_current_ && !is_draining_ && !is_suspending());
-  handle_resize();
+  if (had_started_queue || !queues_.has_started_queue()) return handle_resize();
+  // A migration's destination may have missed a resize that the guest knows.
+  ++size_check_count_;
+  volume_.refresh_config(scope_.wrap([this](const Status& status) {
+    if (status.ok() && --size_check_count_ == 0) handle_resize();
+  }));
 }
 
 void DeviceConnection::close_with_error(const Status& cause) {
@@ -181,9 +187,9 @@ Result<bool> DeviceConnection::handle_message(Message& message) {
   } else {
     BULKHEAD_RETURN_IF_ERROR(store_setting(std::move(message)));
     update_queues();
-    const bool needs_acknowledgement = (header.flags & kNeedsReplyFlag) != 0 &&
-                                       (protocol_features_ & kProtocolAcknowledgements) != 0;
-    if (!needs_acknowledgement && header.type != kSetLog) return true;
+    // QEMU 7.2 keeps the features of the previous connection if that closed while the guest was
+    // paused, so the flag alone decides.
+    if ((header.flags & kNeedsReplyFlag) == 0 && header.type != kSetLog) return true;
     reply = Reply{encode_values(std::uint64_t{0})};
   }
   const int descriptor = reply->descriptor.get();
@@ -260,17 +266,13 @@ Status DeviceConnection::apply_device_setting(const Message& message) {
   switch (message.get_header().type) {
     case kSetOwner:
     case kResetOwner:
+    case kSetProtocolFeatures:
     case kSetConfig:  // No field is writable.
       return message.check_descriptor_count(0);
     case kSetFeatures: {
       BULKHEAD_ASSIGN_OR_RETURN(features, message.read_value<std::uint64_t>());
       queues_.set_features(features);
       memory_.set_logging((features & kFeatureDirtyLog) != 0);
-      return message.check_descriptor_count(0);
-    }
-    case kSetProtocolFeatures: {
-      BULKHEAD_ASSIGN_OR_RETURN(features, message.read_value<std::uint64_t>());
-      protocol_features_ = features;
       return message.check_descriptor_count(0);
     }
     case kSetMemoryTable:

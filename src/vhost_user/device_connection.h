@@ -66,10 +66,10 @@ class DeviceConnection final : public ResendingConnection {
   bool is_input_waiting_ = false;
   // In the order of their arrival. The next process repeats them.
   std::vector<Setting> settings_;
-  std::uint64_t protocol_features_ = 0;
   std::shared_ptr<FileDescriptor> back_end_channel_;
   std::uint64_t announced_size_ = 0;  // Which the client has read or was told to read.
   bool is_size_current_ = false;
+  std::size_t size_check_count_ = 0;  // A size is announced only once they have completed.
   bool is_draining_ = false;
   GuestMemory memory_;
   QueueSet queues_;

@@ -190,6 +190,31 @@ def test_resize_is_announced_to_an_idle_and_to_a_reconnected_client(cluster, ope
     assert disk.wait_for_answer(write) == 0
 
 
+def test_destination_that_has_missed_a_resize_announces_and_serves_the_new_size(
+        start_cluster, open_disk):
+    cluster = start_cluster(agents=2)
+    source = open_disk(cluster)
+    source.write_range(b"s" * BLOCK)
+    path = attach_socket(cluster.create_cli_for_agent("agent-2"), "data", "--migrate")
+    with contextlib.closing(VhostUserDisk(path)) as destination:
+        destination.get_size()
+        for queue in destination.queues:
+            destination.call(Message.GET_VRING_BASE, struct.pack("<II", queue.index, 0))
+        while select.select([destination.back_channel], [], [], 0)[0]:
+            destination.back_channel.recv(12)
+        cluster.restart_processes(cluster.get_volume("data")["primary"])  # Ends its session.
+        cluster.wait_for_health("data")
+        cluster.cli.run("volume", "resize", "data", "--size", "32MiB")
+        source.write_range(b"s" * BLOCK, 24 * MIB)
+        source.socket.close()
+        write = destination.start_request(Command.WRITE, 24 * MIB, data=b"d" * BLOCK)
+        destination.start_queues()
+        destination.back_channel.settimeout(60)
+        destination.back_channel.recv(12)
+        assert destination.get_size() == 32 * MIB
+        assert destination.wait_for_answer(write) == 0
+
+
 def test_forced_detach_fails_the_waiting_write_and_closes_the_connection(start_cluster, open_disk):
     cluster = start_cluster(servers_per_zone=3)
     cluster.set_budget("0")

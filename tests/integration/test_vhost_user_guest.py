@@ -60,9 +60,25 @@ def stall_writes(cluster):
     return primary
 
 
+def crash_agent_of_paused_guest(cluster, qmp_path):
+    def is_connected():
+        device, = (entry for entry in call_qmp(qmp_path, "query-chardev") if entry["label"] == "db")
+        return not device["filename"].startswith("disconnected")
+
+    call_qmp(qmp_path, "stop")
+    cluster.kill_processes("agent-1")
+    wait_until(lambda: not is_connected(), "QEMU notices the crash", 120)
+    cluster.start_processes("agent-1")
+    wait_until(is_connected, "QEMU has reconnected", 120)
+    call_qmp(qmp_path, "cont")
+
+
 def test_guest_sees_no_error_through_a_failover_a_crash_an_upgrade_and_a_snapshot(
         cluster, tmp_path):
-    with LinuxGuest(tmp_path, list_device_options(attach_file_system(cluster, tmp_path))) as guest:
+    socket_path = attach_file_system(cluster, tmp_path)
+    qmp_path = Path(socket_path).with_name("qmp")
+    options = [*list_device_options(socket_path), "-qmp", f"unix:{qmp_path},server=on,wait=off"]
+    with LinuxGuest(tmp_path, options) as guest:
         assert guest.run_command("ls /sys/block/vda/mq").split() == ["0", "1"]
         guest.run_command(f"mount /dev/vda /mnt; {VERIFYING_LOOP}")
         wait_for_rounds(guest)
@@ -85,6 +101,8 @@ def test_guest_sees_no_error_through_a_failover_a_crash_an_upgrade_and_a_snapsho
         cluster.cli.run("snapshot", "create", "data@loaded")
         cluster.cli.run("volume", "resize", "data", "--size", "48MiB")
         guest.run_command("until [ $(cat /sys/block/vda/size) = 98304 ]; do sleep 0.1; done")
+        crash_agent_of_paused_guest(cluster, qmp_path)
+        wait_for_rounds(guest)
         finish_load(guest)
         guest.run_command("dd if=/dev/urandom of=/dev/vda bs=1M seek=40 count=2 oflag=direct")
         guest.run_command(f"blkdiscard -o {40 * MIB} -l {MIB} /dev/vda")

@@ -59,7 +59,9 @@ class FakeVolume final : public ResumableVolume {
   void collect_payloads(PayloadWriter&) const override {}
 
   void raise_size(std::uint64_t size) override { content.resize(std::max(size, get_size())); }
-  void refresh_config(WriteCallback) override {}
+  void refresh_config(WriteCallback on_done) override {
+    enqueue({}, std::move(on_done), [] { return Status(); });
+  }
   void restore_idle_session() override {}
   void refresh_attachment(const pb::VolumeConfig&) override {}
   void wait_for_writes(ByteRange range, WriteCallback on_done) override {

@@ -120,7 +120,10 @@ TEST_F(ResendingConnectionTest, LargeRequestsCompleteWhileOtherVolumesHoldThePoo
 }
 
 TEST_F(ResendingConnectionTest, WriteThatIsOutOfRangeOrCannotBeCopiedChangesNothing) {
-  EXPECT_TRUE(absl::IsOutOfRange(send_request(Kind::kWrite, {15 * kMiB, 2 * kMiB}).answer.value()));
+  const ClientRequest& write = send_request(Kind::kWrite, {15 * kMiB, 2 * kMiB});
+  serve_requests();
+  EXPECT_TRUE(absl::IsOutOfRange(write.answer.value()));
+  EXPECT_EQ(volume_.content.find('x'), std::string::npos);
   ClientRequest client{.data = "x", .copy_status = absl::InvalidArgumentError("bad address")};
   auto request = std::make_unique<MemoryRequest>(client);
   request->kind = Kind::kWrite;
@@ -129,6 +132,13 @@ TEST_F(ResendingConnectionTest, WriteThatIsOutOfRangeOrCannotBeCopiedChangesNoth
   run_timers();
   EXPECT_EQ(client.answer, client.copy_status);
   EXPECT_TRUE(volume_.pending.empty());
+}
+
+TEST_F(ResendingConnectionTest, RequestPastTheKnownSizeWaitsForTheCurrentOne) {
+  const ClientRequest& write = send_request(Kind::kWrite, {20 * kMiB, 3});
+  volume_.raise_size(32 * kMiB);
+  serve_requests();
+  EXPECT_EQ(write.answer, Status());
 }
 
 TEST_F(ResendingConnectionTest, BarrierPrecedesTheFirstReadAfterAReconnection) {

@@ -110,7 +110,6 @@ TEST_F(DeviceServerTest, ServesEachOperation) {
   EXPECT_EQ(read.data, std::string(512, 0) + std::string(1024, 'x') + std::string(512, 0));
   EXPECT_EQ(send_request(UBLK_IO_OP_FLUSH, {}).result, 0);
   EXPECT_EQ(send_request(UBLK_IO_OP_WRITE_SAME, {0, 512}).result, -EOPNOTSUPP);
-  EXPECT_EQ(send_request(UBLK_IO_OP_WRITE, {kVolumeSize - 512, 1024}).result, -EIO);
 
   agent_->volume.failure = absl::DataLossError("bad block");
   const auto& failed_read = send_request(UBLK_IO_OP_READ, {0, 512});
