@@ -184,13 +184,21 @@ groups:
           summary: Zone {{ $labels.zone }} has {{ $labels.condition }} servers.
       - alert: BulkheadOvercommittedDiskFilling
         expr: >-
-          clamp_min(0.96 * bulkhead_server_capacity_bytes - bulkhead_server_committed_bytes, 0)
+          clamp_min(0.98 * bulkhead_server_capacity_bytes - bulkhead_server_committed_bytes, 0)
           / clamp_min(deriv(bulkhead_server_committed_bytes[10m]), 1) < 6 * 3600
           and bulkhead_server_provisioned_bytes > bulkhead_server_capacity_bytes
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is overcommitted, and will be full in {{ $value | humanizeDuration }}."
+      - alert: BulkheadThinZoneNearlyFull
+        expr: >-
+          max by (zone) (bulkhead_zone_stored_bytes / bulkhead_zone_capacity_bytes
+          and bulkhead_zone_overcommit_ratio > 1) > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Zone {{ $labels.zone }} is thinly provisioned, and stores {{ $value | humanizePercentage }} of its capacity.
       - alert: BulkheadWritesWaitForSpace
         expr: bulkhead_server_pairs_waiting_for_space > 0
         for: 30s

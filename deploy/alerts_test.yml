@@ -86,6 +86,21 @@ tests:
           - {labels: '{alertname="BulkheadOvercommittedDiskFilling",instance="filling"}', value: 1}
           - {labels: '{alertname="BulkheadWritesWaitForSpace",instance="waiting"}', value: 1}
 
+  - name: thin provisioning
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_zone_capacity_bytes{zone="a"}', values: 100x20}
+      - {series: 'bulkhead_zone_stored_bytes{zone="a"}', values: 85x20}
+      - {series: 'bulkhead_zone_overcommit_ratio{zone="a"}', values: 1.5x20}
+      - {series: 'bulkhead_zone_capacity_bytes{zone="b"}', values: 100x20}
+      - {series: 'bulkhead_zone_stored_bytes{zone="b"}', values: 85x20}
+      - {series: 'bulkhead_zone_overcommit_ratio{zone="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: group by (alertname, zone) (ALERTS{alertname="BulkheadThinZoneNearlyFull", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="BulkheadThinZoneNearlyFull",zone="a"}', value: 1}
+
   - name: an agent that stays down
     interval: 1m
     input_series:

@@ -1383,6 +1383,18 @@ components:
         estimated_seconds: {type: [number, "null"]}
         capacity_bytes: *count
         provisioned_bytes: *count
+        stored_bytes: &stored_bytes
+          description: The physical space in use, without standbys and cached copies
+          type: integer
+          minimum: 0
+        overcommitted_disk_count:
+          description: The disks whose provisioned bytes exceed their capacity
+          type: integer
+          minimum: 0
+        seconds_until_full:
+          description: For the first of those disks, at its recent rate. Null if none is filling
+          type: [number, "null"]
+        first_full_server: {type: [string, "null"]}
         degraded_count: *count
         standby_count: *count
         are_standbys_held_down: {type: boolean, description: "After a correlated failure, no new standby starts"}
@@ -1413,6 +1425,11 @@ components:
           description: The stored bytes from which a busy volume may get a standby. 0 selects the default
           type: integer
           minimum: 0
+        overcommit_ratio:
+          description: The multiple of a disk's capacity that may be provisioned. Above 1 it needs feature level 4
+          type: number
+          minimum: 1
+          maximum: 20
         server_cap:
           description: The fraction of a server's bandwidth that copies may use
           type: number
@@ -1543,6 +1560,7 @@ components:
         feature_level: {type: integer, description: The highest that the server's program supports}
         capacity_bytes: *count
         provisioned_bytes: *count
+        stored_bytes: *stored_bytes
         bandwidth_bytes_per_second: *count
         primary_count: *count
         mirror_count: *count
@@ -1559,6 +1577,7 @@ components:
         up_server_count: *count
         capacity_bytes: *count
         provisioned_bytes: *count
+        stored_bytes: *stored_bytes
         healthy_count: *count
         degraded_count: *count
         unavailable_count: *count

@@ -114,7 +114,7 @@ def wait_for_no_surplus(run: Run) -> None:
             entry_limit=10)
 
 
-def check_recovery(run: Run) -> None:
+def check_recovery(run: Run, max_provisioned_percentage: float) -> None:
     """Waits, with no operator action, for full redundancy."""
     api = run.testbed.api
     try:
@@ -127,10 +127,10 @@ def check_recovery(run: Run) -> None:
         summary = wait_for_api(api.list_servers, "zone a lists its servers")["summary"]
         unhealthy_count = max(summary["degraded_count"] + summary["unavailable_count"], 1)
     run.result.add_check("volumes without full redundancy at the end", unhealthy_count)
-    check_space(run)
+    check_space(run, max_provisioned_percentage)
 
 
-def check_space(run: Run) -> None:
+def check_space(run: Run, max_provisioned_percentage: float) -> None:
     """A re-mirror may exceed a server's capacity with its size, for a time, but not with data."""
     def get_provisioned_percentage() -> float:
         servers = wait_for_api(run.testbed.api.list_servers, "zone a lists its servers")["servers"]
@@ -152,8 +152,9 @@ def check_space(run: Run) -> None:
     run.result.add_check("fullest server at any time: stored, % of its capacity",
                          100 * run.monitor.max_stored_bytes / run.parameters.server_capacity,
                          "<=", 100)
-    run.result.measures["peak_provisioned_percentage"] = 100 * max(
-        sample.max_server_utilization for sample in run.monitor.zone)
+    run.result.add_check("fullest server at any time: provisioned, % of its capacity",
+                         100 * max(sample.max_server_utilization for sample in run.monitor.zone),
+                         "<=", max_provisioned_percentage)
 
 
 def check_disks(run: Run) -> None:

@@ -163,7 +163,7 @@ def apply_faults(scenario: Scenario, run: Run) -> float:
             run.result.measures["error"] = str(error)
             run.testbed.end_faults()
         run.result.add_check("steps that timed out", int("error" in run.result.measures))
-        promises.check_recovery(run)
+        promises.check_recovery(run, scenario.max_provisioned_percentage)
         if probe:
             promises.check_api_latency(run, probe.stop())
     return fault_started_at

@@ -40,6 +40,8 @@ class DomainLoss(Scenario):
     """Volumes that lose both members count in every figure."""
 
     are_victims_unreadable = False
+    # The survivors average 138%, and placement spreads the standbys evenly.
+    max_provisioned_percentage = 165
     standby_count = 0
     variants = {
         "leaders": "the domain has the leaders of the controller, placement and etcd",

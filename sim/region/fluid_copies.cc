@@ -146,10 +146,11 @@ void FluidZone::refund_space(std::size_t server, PairId id) {
   servers_[server].stored_bytes -= get_volume(id).stored_bytes;
 }
 
-// A real server admits no thin member into its last 4%.
+// A real server with snapshots keeps 2% for them. Credits take about 0.5% of a real disk.
 std::uint64_t FluidZone::get_thin_room(std::size_t server) const {
-  return subtract_saturating(descriptions_[server].capacity_bytes() / 100 * 96,
-                             servers_[server].stored_bytes);
+  return subtract_saturating(
+      descriptions_[server].capacity_bytes() / 1000 * (options_.has_snapshots ? 975 : 995),
+      servers_[server].stored_bytes);
 }
 
 void FluidZone::complete_standbys() {

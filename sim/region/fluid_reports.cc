@@ -62,10 +62,14 @@ void FluidZone::send_report(std::size_t server) {
   report.set_is_snapshot_space_low(options_.has_snapshots &&
                                    state.provisioned_bytes >
                                        descriptions_[server].capacity_bytes() / 100 * 96);
-  report.set_unwritten_bytes(
-      subtract_saturating(std::min(state.provisioned_bytes, descriptions_[server].capacity_bytes()),
-                          state.stored_bytes));
-  if (options_.is_thin) report.set_thin_room_bytes(get_thin_room(server));
+  report.set_committed_bytes(state.stored_bytes);
+  if (options_.is_thin) {
+    report.set_thin_room_bytes(get_thin_room(server));
+  } else {
+    report.set_unwritten_bytes(subtract_saturating(
+        std::min(state.provisioned_bytes, descriptions_[server].capacity_bytes()),
+        state.stored_bytes));
+  }
   const auto list_pair_ids = [&] {
     std::vector<PairId> ids(state.pair_ids.begin(), state.pair_ids.end());
     for (const auto& [id, removed_at] : state.cached_copies) ids.push_back(id);

@@ -91,6 +91,12 @@ void Guest::fill_volume() {
   }
 }
 
+void Guest::write_every_chunk() {
+  if (!is_active_ || !may_write_ || !timer_) return;
+  for (std::uint64_t offset = 0; offset < volume_->get_size(); offset += kChunkSize)
+    start_write({offset, kBlockSize}, /*is_zeros=*/false);
+}
+
 void Guest::read_whole_volume() {
   for (const ByteRange range : context_.model.list_checked_ranges({0, volume_->get_size()}))
     start_read(range);

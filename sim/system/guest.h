@@ -71,6 +71,8 @@ class Guest {
   void refresh_attachment(const pb::VolumeConfig& config) { volume_->refresh_attachment(config); }
   void set_active(bool is_active);
   void fill_volume();
+  // One block of each, unless the guest has stopped writing.
+  void write_every_chunk();
   void read_whole_volume();
   // From now on the attachment may end at any time.
   void expect_end() { is_end_expected_ = true; }

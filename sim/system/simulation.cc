@@ -47,6 +47,7 @@ struct Scale {
   std::size_t shard_count = 1;
   bool is_prefilled = false;
   bool is_fully_provisioned = false;
+  std::uint64_t overcommit_ratio = 1;
 };
 
 constexpr std::array kScales{
@@ -73,6 +74,9 @@ constexpr std::array kScales{
           .max_volume_size = 7 * kMiB,
           .is_fully_provisioned = true},
     Scale{"overcommitted_pools", 3, 14 * kMiB, 6 * kMiB, 7 * kMiB, 0, 0, 2, false, true},
+    // The volumes' sizes exceed the zone's capacity without any failure.
+    Scale{"thin_provisioned", 3, 14 * kMiB, 6 * kMiB, 7 * kMiB, 0, 0, 1, false, true, 2},
+    Scale{"thin_provisioned_pools", 2, 14 * kMiB, 6 * kMiB, 7 * kMiB, 0, 0, 2, false, true, 2},
 };
 
 const Scale& draw_scale(Random& random, const SimulationOptions& options) {
@@ -92,6 +96,7 @@ ZoneOptions draw_zone_options(Random& random, const Scale& scale) {
   options.server_capacity = scale.server_capacity;
   options.shard_count = scale.shard_count;
   options.is_prefilled = scale.is_prefilled;
+  options.overcommit_ratio = scale.overcommit_ratio;
   // So that each rack's volumes have room for their peers in the others.
   if (scale.is_prefilled) options.rack_count = options.server_count;
   options.is_nearly_full =
@@ -201,11 +206,14 @@ class Simulation {
     start_turn_checks(world_, verdict_, zone_);
     zone_.start();
     if (scale_.is_prefilled) fill_zone();
+    if (scale_.overcommit_ratio > 1) faults_.get_operator().keep_overcommit_ratio();
     for (const char* name : {"agent-0", "agent-1"}) {
       workload_.agents.push_back(std::make_shared<Agent>(world_, name));
     }
     const std::uint64_t tenant_count =
-        scale_.is_fully_provisioned ? zone_.get_options().server_count : random_.draw_between(1, 4);
+        scale_.is_fully_provisioned
+            ? zone_.get_options().server_count * (1 + scale_.overcommit_ratio) / 2
+            : random_.draw_between(1, 4);
     for (std::uint64_t count = tenant_count; count > 0; --count) {
       tenants_.push_back(std::make_unique<Tenant>(workload_, fmt::format("tenant-{}", count)));
     }
@@ -223,6 +231,8 @@ class Simulation {
     // The first standbys take two sweeps of placement.
     run_for(random_.draw_duration(1s, scale_.is_fully_provisioned ? 14s : 6s));
     if (script_.empty()) faults_.start();
+    if (script_.empty() && scale_.is_fully_provisioned && random_.draw_chance(0.5))
+      fill_disks_during_outage();
     for (const std::string& kind_name : script_) {
       faults_.inject_named_fault(kind_name);
       run_for(random_.draw_duration(2s, 6s));
@@ -233,6 +243,15 @@ class Simulation {
       if (!server.is_damaged()) durability_.audit_server(server);
     }
     faults_.stop();
+  }
+
+  // The promoted standbys need more than the survivors have, and those crash while they are full.
+  void fill_disks_during_outage() {
+    faults_.inject_named_fault("domain_power_loss");
+    run_for(random_.draw_duration(1s, 3s));
+    for (const auto& tenant : tenants_) tenant->write_every_chunk();
+    run_for(random_.draw_duration(1s, 5s));
+    faults_.inject_named_fault("pair_crash");
   }
 
   void check_recovery() {

@@ -61,6 +61,9 @@ class Tenant {
 
   // Starts no more actions or I/O. The volume ends up attached.
   void begin_drain();
+  void write_every_chunk() {
+    if (guest_) guest_->write_every_chunk();
+  }
   [[nodiscard]] VolumeId get_volume_id() const { return volume_id_; }
   [[nodiscard]] bool is_drained() const;
   [[nodiscard]] std::string describe_state() const;

@@ -30,6 +30,7 @@ struct ZoneOptions {
   bool is_prefilled = false;  // See ZoneFiller.
   // A replica may find no target, until the operator adds servers.
   bool is_nearly_full = false;
+  std::uint64_t overcommit_ratio = 1;  // The operator sets it.
   std::uint64_t server_bytes_per_second = 16 * kMiB;
   std::uint64_t budget_bytes_per_second = 4 * kMiB;
   std::uint64_t pending_write_limit = NodeOptions().pending_write_limit;

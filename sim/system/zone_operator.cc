@@ -84,7 +84,16 @@ void ZoneOperator::deny_old_disks(const pb::WitnessRequest& statement) {
   zone_.get_controller_client().call(request, 3s, [](const auto&) {});
 }
 
+void ZoneOperator::keep_overcommit_ratio() {
+  pb::PlacementRequest request;
+  request.mutable_update_settings()->set_overcommit_ratio(static_cast<double>(overcommit_ratio_));
+  zone_.get_placement_client().call(request, 2s, [this](const auto& reply) {
+    world_.schedule(reply.ok() ? 10s : 1s, [this] { keep_overcommit_ratio(); });
+  });
+}
+
 void ZoneOperator::begin_cleanup() {
+  if (overcommit_ratio_ > 1 && world_.get_random().draw_chance(0.3)) overcommit_ratio_ = 1;
   const bool was_restored = zone_.get_etcd().get_erase_count() > 0;
   if (is_victim_lost_ && (was_restored || world_.get_random().draw_chance(0.3))) {
     remove_lost_victim();
@@ -219,7 +228,8 @@ void ZoneOperator::remove_lost_victim() {
 // Only for a zone that is too small for its volumes. Enough for both replicas of each.
 void ZoneOperator::add_capacity() {
   for (int count = 0; count < 2; ++count)
-    zone_.add_server(std::max(32 * kMiB, 3 * zone_.get_options().server_capacity));
+    zone_.add_server(zone_.get_options().overcommit_ratio *
+                     std::max(32 * kMiB, 3 * zone_.get_options().server_capacity));
 }
 
 }  // namespace bulkhead::sim

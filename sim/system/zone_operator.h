@@ -32,6 +32,9 @@ class ZoneOperator {
   [[nodiscard]] bool has_denied_old_disks() const { return has_denied_old_disks_; }
   void expect_unmarked_old_disk() { may_have_unmarked_old_disk_ = true; }
 
+  // Sets it again and again, because a loss of etcd resets it. The cleanup may lower it to 1.
+  void keep_overcommit_ratio();
+
   // Call it when the faults have stopped.
   void begin_cleanup();
   // Call it once the volumes are healthy. Asks to discard the copies that only an operator may
@@ -58,6 +61,7 @@ class ZoneOperator {
   const DurabilityChecker& durability_;
   DiskDamager& damager_;
   std::vector<const Host*> drained_servers_;
+  std::uint64_t overcommit_ratio_ = zone_.get_options().overcommit_ratio;
   bool is_changing_mode_ = false;
   bool is_victim_lost_ = false;
   bool has_denied_old_disks_ = false;

@@ -8,6 +8,7 @@
 #include "api/segment_views.h"
 #include "common/check.h"
 #include "common/volume_id.h"
+#include "protocol/credit_limits.h"
 #include "protocol/feature_level.h"
 #include "protocol/segment_layout.h"
 #include "protocol/volume_attributes.h"
@@ -26,6 +27,7 @@ struct ServerTotals {
   std::vector<std::string> shard_run_ids;
   std::uint64_t capacity_bytes = 0;
   std::uint64_t provisioned_bytes = 0;
+  std::uint64_t stored_bytes = 0;
   std::uint64_t bandwidth_bytes_per_second = 0;
   std::uint64_t primary_count = 0;
   std::uint64_t mirror_count = 0;
@@ -51,6 +53,7 @@ std::map<std::string_view, ServerTotals> group_nodes_by_server(const pb::ZoneSta
     }
     server.capacity_bytes += description.capacity_bytes();
     server.provisioned_bytes += node.provisioned_bytes();
+    server.stored_bytes += node.stored_bytes();
     server.bandwidth_bytes_per_second += description.bandwidth_bytes_per_second();
     server.primary_count += node.primary_count();
     server.mirror_count += node.mirror_count();
@@ -306,11 +309,17 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
           {"estimated_seconds", render_estimate(status)},
           {"capacity_bytes", status.capacity_bytes()},
           {"provisioned_bytes", status.provisioned_bytes()},
+          {"stored_bytes", status.stored_bytes()},
+          {"overcommitted_disk_count", status.overcommitted_disk_count()},
+          {"first_full_server", render_optional_text(status.first_full_server())},
+          {"seconds_until_full",
+           status.has_seconds_until_full() ? JsonView(status.seconds_until_full()) : JsonView()},
           {"settings",
            {{"is_paused", settings.is_paused()},
             {"is_rebalancing_enabled", settings.is_rebalancing_enabled()},
             {"is_standby_enabled", settings.is_standby_enabled()},
             {"standby_threshold_bytes", settings.standby_threshold_bytes()},
+            {"overcommit_ratio", to_overcommit_ratio(settings.overcommit_ratio())},
             {"server_cap", settings.server_cap()}}},
           {"prioritized_volume_ids", render_array(status.prioritized_volume_ids(),
                                                   [&](std::uint64_t number) {
@@ -349,6 +358,7 @@ JsonView render_zone_summary(const pb::ZoneStatus& status) {
   std::uint64_t up_server_count = 0;
   std::uint64_t capacity_bytes = 0;
   std::uint64_t provisioned_bytes = 0;
+  std::uint64_t stored_bytes = 0;
   std::vector<std::string> notices(status.notices().begin(), status.notices().end());
   for (const auto& [name, server] : servers) {
     if (server.is_resigning) {
@@ -360,11 +370,13 @@ JsonView render_zone_summary(const pb::ZoneStatus& status) {
     up_server_count += server.is_up ? 1 : 0;
     capacity_bytes += server.capacity_bytes;
     provisioned_bytes += server.provisioned_bytes;
+    stored_bytes += server.stored_bytes;
   }
   return {{"server_count", servers.size()},
           {"up_server_count", up_server_count},
           {"capacity_bytes", capacity_bytes},
           {"provisioned_bytes", provisioned_bytes},
+          {"stored_bytes", stored_bytes},
           {"healthy_count", status.healthy_count()},
           {"degraded_count", status.degraded_count()},
           {"stalled_count", status.stalled_count()},
@@ -394,6 +406,7 @@ JsonView render_server_list(const std::string& zone, const pb::ZoneStatus& statu
              to_number(to_feature_level(server.first_node->supported_feature_level()))},
             {"capacity_bytes", server.capacity_bytes},
             {"provisioned_bytes", server.provisioned_bytes},
+            {"stored_bytes", server.stored_bytes},
             {"bandwidth_bytes_per_second", server.bandwidth_bytes_per_second},
             {"primary_count", server.primary_count},
             {"mirror_count", server.mirror_count},

@@ -105,6 +105,8 @@ Status update_recovery_settings(const CallPointer& call) {
   if (body.has_field("standby_threshold_bytes")) {
     settings.set_standby_threshold_bytes(body.get_count("standby_threshold_bytes"));
   }
+  if (body.has_field("overcommit_ratio"))
+    settings.set_overcommit_ratio(body.get_number("overcommit_ratio"));
   if (body.has_field("server_cap")) settings.set_server_cap(body.get_number("server_cap"));
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   send_recovery_request(call, *zone, std::move(request));

@@ -12,6 +12,7 @@
 #include "cli/volume_resolver.h"
 #include "cli/volume_view.h"
 #include "common/units.h"
+#include "protocol/credit_limits.h"
 
 namespace bulkhead {
 namespace {
@@ -100,6 +101,14 @@ Result<double> parse_percentage(const std::string& text) {
                     text);
 }
 
+Result<double> parse_overcommit_ratio(const std::string& text) {
+  double ratio = 0;
+  if (absl::SimpleAtod(text, &ratio) && ratio >= 1 && ratio <= kMaxOvercommitRatio) return ratio;
+  return make_error(StatusCode::kInvalidArgument,
+                    "expected a ratio between 1 and {}, such as 1.5, not {:?}", kMaxOvercommitRatio,
+                    text);
+}
+
 Result<double> parse_witness_timeout(const std::string& text) {
   if (absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(text), "off")) return 0;
   const Result<Duration> timeout = parse_duration(text);
@@ -124,6 +133,7 @@ std::string format_settings(const json& status) {
        {"Standby threshold", settings.value("standby_threshold_bytes", json(0)) == 0
                                  ? "default"
                                  : format_size_field(settings, "standby_threshold_bytes")},
+       {"Overcommit ratio", fmt::format("{:g}", settings.value("overcommit_ratio", 1.0))},
        {"Witness timeout", format_witness_timeout(settings)},
        {"Server cap", fmt::format("{:g}%", 100 * settings.at("server_cap").get<double>())}});
 }
@@ -141,6 +151,10 @@ Status configure_recovery(const CliSession& session) {
   }
   BULKHEAD_RETURN_IF_ERROR(
       arguments.parse_into("--server-cap", parse_percentage, changes["server_cap"]));
+  if (arguments.has("--overcommit")) {
+    BULKHEAD_RETURN_IF_ERROR(
+        arguments.parse_into("--overcommit", parse_overcommit_ratio, changes["overcommit_ratio"]));
+  }
   json witness_timeout;
   BULKHEAD_RETURN_IF_ERROR(
       arguments.parse_into("--witness-timeout", parse_witness_timeout, witness_timeout));
@@ -149,6 +163,13 @@ Status configure_recovery(const CliSession& session) {
                             std::ranges::all_of(changes, &json::is_null)
                                 ? session.api.call({"GET", target})
                                 : change_zone_settings(session, {"PATCH", target, changes}));
+  if (arguments.has("--overcommit") &&
+      status.at("settings").value("overcommit_ratio", json()) != changes["overcommit_ratio"]) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "zone {}'s placement service ignored --overcommit\n"
+                      "Finish the zone's upgrade, and repeat the command.",
+                      session.get_zone());
+  }
   // The controller has this setting, and the others can be shown and changed without it.
   const std::string timeout_target = target + "/witness-timeout";
   const Result<json> timeout =
@@ -274,6 +295,7 @@ CommandList list_recovery_commands() {
             {"--standby", kOptional, "on|off", "Keep lagging third copies of busy volumes"},
             {"--standby-threshold", kOptional, "SIZE",
              "The least data of a volume that gets one; 0 for the default"},
+            {"--overcommit", kOptional, "RATIO", "Provision up to this multiple of the capacity"},
             {"--witness-timeout", kOptional, "TIME|off",
              "Wait for a dead server; only if no disk is ever restored from an image"},
             {"--server-cap", kOptional, "PERCENTAGE", "Of one server's bandwidth, for copies"}}},

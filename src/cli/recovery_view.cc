@@ -65,6 +65,17 @@ std::string format_recovery_status(const json& status) {
         std::pair("Share a server within a spread group", "spread_violation_count")}) {
     if (status.value(field, 0) != 0) rows.push_back({label, format_field(status, field)});
   }
+  if (status.value("overcommitted_disk_count", 0) != 0) {
+    rows.push_back({"Provisioned", format_size_field(status, "provisioned_bytes")});
+    rows.push_back({"Stored", format_size_field(status, "stored_bytes") + " of " +
+                                  format_size_field(status, "capacity_bytes")});
+    rows.push_back({"Overcommitted disks", format_field(status, "overcommitted_disk_count")});
+  }
+  if (status.value("seconds_until_full", json()).is_number()) {
+    rows.push_back({"  the first is full in", format_seconds_field(status, "seconds_until_full") +
+                                                  ", on " +
+                                                  format_field(status, "first_full_server")});
+  }
   if (status.value("are_standbys_held_down", false)) {
     rows.push_back({"New standbys", "wait for the failed servers to return"});
   }

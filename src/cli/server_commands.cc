@@ -21,13 +21,14 @@ std::string format_server_version(const json& server) {
 
 std::string format_server_list(const json& list) {
   std::vector<Row> rows{{"NAME", "RACK", "DOMAIN", "ADDRESS", "STATE", "MODE", "PRIMARIES",
-                         "MIRRORS", "PROVISIONED", "CAPACITY", "VERSION"}};
+                         "MIRRORS", "PROVISIONED", "STORED", "CAPACITY", "VERSION"}};
   for (const json& server : list.at("servers")) {
     rows.push_back({format_field(server, "name"), format_field(server, "rack"),
                     format_field(server, "domain"), format_field(server, "address"),
                     format_field(server, "state"), format_field(server, "mode"),
                     format_field(server, "primary_count"), format_field(server, "mirror_count"),
                     format_size_field(server, "provisioned_bytes"),
+                    format_size_field(server, "stored_bytes"),
                     format_size_field(server, "capacity_bytes"), format_server_version(server)});
   }
   return format_table(rows);

@@ -66,6 +66,13 @@ bool may_overcommit(const Task& task, const Node& node) {
           task.estimate_missing_bytes(node) <= task.stored_bytes / kCurrentCopyDivisor);
 }
 
+// With thin provisioning, a target may have room for the size and none for the data.
+bool can_store(const Task& task, const Node& node) {
+  const Candidate* candidate = node.find_candidate(task.pair_id);
+  return (candidate != nullptr && !candidate->is_standby) ||
+         node.space.can_store(task.size_bytes, task.stored_bytes, /*can_wait=*/!task.is_degraded());
+}
+
 std::uint64_t get_thin_bytes(const Task& task) {
   return placement::get_thin_bytes(task.size_bytes, task.stored_bytes);
 }
@@ -74,8 +81,8 @@ bool has_room(const Task& task, const Node& node) {
   // StandbyPlanner has found the room for its data.
   if (task.is_standby() && !task.rules.has_reserved_standby() && node.space.can_overcommit())
     return true;
-  return node.get_room_for(task.pair_id) >= task.size_bytes ||
-         (may_overcommit(task, node) && node.space.get_thin_room_bytes() >= get_thin_bytes(task));
+  return (node.get_room_for(task.pair_id) >= task.size_bytes && can_store(task, node)) ||
+         (may_overcommit(task, node) && node.space.get_thin_room_bytes() >= task.stored_bytes);
 }
 
 // Only select_holder() may choose such a node. A move waits until the blocks are released.
@@ -219,7 +226,9 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   Grant grant{task.pair_id, assignment.source, assignment.target, assignment.replaced,
               assignment.purpose};
   grant.is_background = task.priority == Priority::kBackground;
-  grant.may_overcommit = may_overcommit(task, zone_.get_node(assignment.target));
+  const Node& target = zone_.get_node(assignment.target);
+  grant.may_overcommit =
+      may_overcommit(task, target) || (target.space.is_thin_provisioned() && !task.is_standby());
   raise_grant(grant, get_requested_rate(task), task.priority);
   if (grant.rate == 0) return WaitReason::kSourceBusy;
   grant.base_rate = grant.rate;
@@ -426,7 +435,7 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
     return is_usable(node) ? &node : nullptr;
   }
   const Node* best = nullptr;
-  for (const NodeIndex index : zone_.find_copy_holders(task.pair_id)) {
+  for (const NodeIndex index : zone_.find_delta_targets(task.pair_id)) {
     const Node& node = zone_.get_node(index);
     const Candidate* candidate = node.find_candidate(task.pair_id);
     if (!is_usable(node) ||
@@ -535,6 +544,7 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
   const auto get_load = [&](const Node& node) -> std::optional<double> {
     ++pass_cost_;
     if (!is_target_allowed(task, route, affinity, node) || keeps_needed_copy(task, node) ||
+        !can_store(task, node) ||
         (is_thin && node.space.get_unreserved_thin_room_bytes() < get_thin_bytes(task))) {
       return std::nullopt;
     }

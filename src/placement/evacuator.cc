@@ -13,7 +13,7 @@ constexpr std::size_t kNodesPerClearing = 8;
 constexpr std::size_t kMaxInspectedCount = 32;
 constexpr std::size_t kSpareNodeCount = 3;
 // At a time, off one disk.
-constexpr std::size_t kMaxOvercommitMoveCount = 8;
+constexpr std::size_t kMaxOvercommitMoveCount = 16;
 
 // The least copying per byte of space, and then the fewest moves.
 auto rank_by_copy_cost(const ReportedReplica* replica) {
@@ -115,22 +115,38 @@ std::size_t Evacuator::separate_spread_groups(const Node& node, Time now) {
   return examined_count;
 }
 
-void Evacuator::move_relayed_pairs(Time now) {
-  const auto is_overdue = [&](const ReportedReplica* replica) {
-    return replica != nullptr && replica->relayed_since &&
-           now - *replica->relayed_since >= policy_.long_hold_down;
+bool Evacuator::is_relay_overdue(const ReportedReplica* replica, Time now) const {
+  return replica != nullptr && replica->relayed_since &&
+         now - *replica->relayed_since >= policy_.long_hold_down;
+}
+
+// Also while recovery is paused, or their candidates would keep their space.
+void Evacuator::cancel_needless_moves(Time now) {
+  const auto get_node = [&](PairId pair_id) -> const Node& {
+    return zone_.get_node(moves_.get_moves().at(pair_id).replaced);
   };
   for (const PairId pair_id : moves_.list_moves(MoveReason::kRelayed)) {
-    const Move& move = moves_.get_moves().at(pair_id);
-    if (!is_overdue(zone_.get_node(move.replaced).find_replica(pair_id)))
+    if (!is_relay_overdue(get_node(pair_id).find_replica(pair_id), now))
       moves_.cancel_move(pair_id, now);
   }
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kSnapshotSpace)) {
+    if (!get_node(pair_id).is_snapshot_space_low) moves_.cancel_move(pair_id, now);
+  }
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kOvercommit)) {
+    const Node& node = get_node(pair_id);
+    unloading_times_[get_first_pool_node(node.index)] = now;
+    if (node.space.get_overcommitted_bytes() + node.space.get_room_shortage(kSafeRoomPercent) == 0)
+      moves_.cancel_move(pair_id, now);
+  }
+}
+
+void Evacuator::move_relayed_pairs(Time now) {
   for (const Node& node : zone_.get_nodes()) {
     if (node.failed_link_count == 0) continue;
     for (const ReportedReplica& replica : node.replicas) {
       const Node& peer = zone_.get_node(replica.peer);
       // The member with more failed links leaves, or else the mirror.
-      if (is_overdue(&replica) && !peer.is_impaired &&
+      if (is_relay_overdue(&replica, now) && !peer.is_impaired &&
           std::pair(node.failed_link_count, !replica.is_primary) >
               std::pair(peer.failed_link_count, false)) {
         moves_.move_replica(node, replica, {Priority::kMove, MoveReason::kRelayed}, now);
@@ -144,7 +160,7 @@ void Evacuator::free_snapshot_space(Time now) {
   for (const PairId pair_id : moves_.list_moves(MoveReason::kSnapshotSpace)) {
     const Task& task = moves_.get_task(pair_id);
     const NodeIndex index = task.move->replaced;
-    if (task.blocked_until || !zone_.get_node(index).is_snapshot_space_low) {
+    if (task.blocked_until) {
       moves_.cancel_move(pair_id, now);
     } else {
       busy_nodes.insert(index);
@@ -171,57 +187,69 @@ void Evacuator::free_snapshot_space(Time now) {
   }
 }
 
-std::uint64_t Evacuator::compute_excess_bytes(const Node& node) const {
-  std::uint64_t byte_count = node.space.get_overcommitted_bytes();
-  if (byte_count == 0) return 0;
+// Former members that only wait for the members leave by themselves.
+Evacuator::Excess Evacuator::compute_excess(const Node& node) const {
+  Excess excess{node.space.get_overcommitted_bytes()};
+  if (node.space.is_thin_provisioned() && node.space.get_room_shortage(kLowRoomPercent) > 0)
+    excess.stored_bytes = node.space.get_room_shortage(kSafeRoomPercent);
+  if (excess.is_empty()) return excess;
   for (const NodeIndex index : zone_.list_pool_nodes(node)) {
     for (const KeptCopy& copy : zone_.get_node(index).kept_copies) {
-      if (copy.content == pb::KeptCopyReport::RELEASABLE)
-        byte_count = subtract_saturating(byte_count, copy.size_bytes);
+      if (copy.content == pb::KeptCopyReport::RELEASABLE || copy.awaits_only_audits)
+        excess.subtract(copy.size_bytes, copy.stored_bytes);
     }
   }
-  return byte_count;
+  return excess;
+}
+
+std::vector<const ReportedReplica*> Evacuator::list_leaving_replicas(
+    const Node& node, const Excess& excess, const std::vector<NodeIndex>& spare_nodes) const {
+  // A former member that has returned still holds its copy, and needs only a delta.
+  std::vector<std::pair<bool, const ReportedReplica*>> options;
+  for (const ReportedReplica& replica : node.replicas) {
+    const auto is_target = [&](NodeIndex index) {
+      const Node& target = zone_.get_node(index);
+      return target.is_in_service() && index != node.index &&
+             !target.shares_rack(zone_.get_node(replica.peer)) &&
+             target.get_room_for(replica.pair_id) >= replica.get_occupied_bytes() &&
+             target.space.can_store(replica.size_bytes, replica.stored_bytes + replica.pinned_bytes,
+                                    /*can_wait=*/true);
+    };
+    if (excess.provisioned_bytes == 0 && replica.stored_bytes + replica.pinned_bytes == 0) continue;
+    const bool has_copy = std::ranges::any_of(zone_.find_delta_targets(replica.pair_id), is_target);
+    if (has_copy || std::ranges::any_of(spare_nodes, is_target))
+      options.emplace_back(!has_copy, &replica);
+  }
+  std::ranges::sort(options, {}, [&](const auto& option) {
+    const ReportedReplica* replica = option.second;
+    return std::tuple(option.first, excess.stored_bytes > 0 ? ~replica->stored_bytes : 0,
+                      rank_by_copy_cost(replica));
+  });
+  std::vector<const ReportedReplica*> replicas;
+  replicas.reserve(options.size());
+  for (const auto& [lacks_copy, replica] : options) replicas.push_back(replica);
+  return replicas;
 }
 
 void Evacuator::end_overcommitments(Time now) {
-  absl::flat_hash_set<NodeIndex> busy_disks;
   for (const PairId pair_id : moves_.list_moves(MoveReason::kOvercommit)) {
-    const Task& task = moves_.get_task(pair_id);
-    const NodeIndex index = task.move->replaced;
-    if (task.blocked_until || zone_.get_node(index).space.get_overcommitted_bytes() == 0) {
-      moves_.cancel_move(pair_id, now);
-    } else {
-      busy_disks.insert(get_first_pool_node(index));
-    }
+    if (moves_.get_task(pair_id).blocked_until) moves_.cancel_move(pair_id, now);
   }
+  // Until its next inventory, a disk counts a replica that has left as a member.
+  absl::erase_if(unloading_times_,
+                 [&](const auto& entry) { return now - entry.second > kInventoryTimeout; });
   const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes(2);
   for (const Node& node : zone_.get_nodes()) {
-    std::uint64_t excess_bytes = compute_excess_bytes(node);
-    if (excess_bytes == 0 || busy_disks.contains(get_first_pool_node(node.index))) continue;
-    // A former member that has returned holds a cached copy, and needs only a delta.
-    std::vector<std::pair<bool, const ReportedReplica*>> replicas;
-    for (const ReportedReplica& replica : node.replicas) {
-      const auto is_target = [&](NodeIndex index) {
-        const Node& target = zone_.get_node(index);
-        return target.is_in_service() && !target.shares_rack(zone_.get_node(replica.peer)) &&
-               target.space.get_free_bytes() >= replica.get_occupied_bytes();
-      };
-      const bool has_copy =
-          std::ranges::any_of(zone_.find_copy_holders(replica.pair_id), is_target);
-      if (has_copy || std::ranges::any_of(spare_nodes, is_target))
-        replicas.emplace_back(!has_copy, &replica);
-    }
-    std::ranges::sort(replicas, {}, [](const auto& entry) {
-      return std::pair(entry.first, rank_by_copy_cost(entry.second));
-    });
+    Excess excess = compute_excess(node);
+    if (excess.is_empty() || unloading_times_.contains(get_first_pool_node(node.index))) continue;
     std::size_t move_count = 0;
-    for (const auto& [lacks_copy, replica] : replicas) {
-      if (excess_bytes == 0 || move_count == kMaxOvercommitMoveCount) break;
+    for (const ReportedReplica* replica : list_leaving_replicas(node, excess, spare_nodes)) {
+      if (excess.is_empty() || move_count == kMaxOvercommitMoveCount) break;
       if (!moves_.move_replica(node, *replica, {Priority::kMove, MoveReason::kOvercommit}, now))
         continue;
-      excess_bytes = subtract_saturating(excess_bytes, replica->get_occupied_bytes());
+      excess.subtract(replica->get_occupied_bytes(), replica->stored_bytes + replica->pinned_bytes);
       ++move_count;
-      busy_disks.insert(get_first_pool_node(node.index));
+      unloading_times_[get_first_pool_node(node.index)] = now;
     }
   }
 }

@@ -20,11 +20,13 @@ class Evacuator {
   void separate_racks(Time now);
   // Returns the number of items that it examined.
   std::size_t separate_spread_groups(const Node& node, Time now);
+  // Those of the next three kinds whose reason has gone.
+  void cancel_needless_moves(Time now);
   // Gives a direct link to the pairs that have been relayed for the long hold-down.
   void move_relayed_pairs(Time now);
   // Moves one volume at a time off each node whose snapshots are running out of space.
   void free_snapshot_space(Time now);
-  // Moves volumes off each disk on which a re-mirror has exceeded the capacity.
+  // Moves volumes off each disk that exceeds its limit, or that thin provisioning lets fill up.
   void end_overcommitments(Time now);
   void make_room(Time now);
   // Keeps enough free space together on a few nodes that the largest volumes have a target before
@@ -37,11 +39,25 @@ class Evacuator {
     NodeIndex node = 0;
     Time progressed_at;
   };
+  // What should leave a disk.
+  struct Excess {
+    std::uint64_t provisioned_bytes = 0;
+    std::uint64_t stored_bytes = 0;
+
+    [[nodiscard]] bool is_empty() const { return provisioned_bytes + stored_bytes == 0; }
+    void subtract(std::uint64_t provisioned, std::uint64_t stored) {
+      provisioned_bytes = subtract_saturating(provisioned_bytes, provisioned);
+      stored_bytes = subtract_saturating(stored_bytes, stored);
+    }
+  };
 
   // Returns the number of replicas that it examined.
   std::size_t start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now);
-  // What the sizes on the disk exceed its capacity by, once its former members are released.
-  [[nodiscard]] std::uint64_t compute_excess_bytes(const Node& node) const;
+  [[nodiscard]] bool is_relay_overdue(const ReportedReplica* replica, Time now) const;
+  [[nodiscard]] Excess compute_excess(const Node& node) const;
+  // Those that have a target, the best first.
+  [[nodiscard]] std::vector<const ReportedReplica*> list_leaving_replicas(
+      const Node& node, const Excess& excess, const std::vector<NodeIndex>& spare_nodes) const;
   // Returns false once the clearing has served its purpose or cannot.
   bool continue_clearing(PairId pair_id, Clearing& clearing, std::uint64_t leaving_bytes, Time now);
   // The replicas that can move off the node's pool to free `size_bytes`, or none if they do not
@@ -61,6 +77,8 @@ class Evacuator {
   NodeSelector& selector_;
   const Policy& policy_;
   std::map<PairId, Clearing> clearings_;
+  // By the first node of an overcommitted disk: when a move off it was last under way.
+  absl::flat_hash_map<NodeIndex, Time> unloading_times_;
   // By node: its largest replica for which gather_spare() may keep room.
   absl::flat_hash_map<NodeIndex, std::uint64_t> largest_sizes_;
 };

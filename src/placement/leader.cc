@@ -185,6 +185,7 @@ bool Leader::serve_space_request(const DeferredRequest& deferred, Time now) {
   } else {
     status = placed.status();
   }
+  reply.set_overcommit_ratio(scheduler_.get_settings().overcommit_ratio);
   const bool is_final = absl::IsInvalidArgument(status) ||
                         get_reason(status) == pb::Error::OPERATION_PENDING ||
                         (absl::IsResourceExhausted(status) && request.is_space_settled());

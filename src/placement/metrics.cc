@@ -2,6 +2,9 @@
 
 #include <map>
 
+#include "common/saturating.h"
+#include "protocol/credit_limits.h"
+
 namespace bulkhead {
 namespace {
 
@@ -39,9 +42,23 @@ void collect_budget_metrics(const pb::RecoveryStatus& status, MetricSet& metrics
 
 void collect_server_metrics(const pb::RecoveryStatus& status, MetricSet& metrics) {
   metrics.add_gauge("zone_capacity_bytes", "Of the servers that report.", status.capacity_bytes());
-  metrics.add_gauge(
-      "zone_spare_bytes", "The part of that capacity that is not provisioned.",
-      status.capacity_bytes() - std::min(status.capacity_bytes(), status.provisioned_bytes()));
+  const double ratio = status.settings().overcommit_ratio();
+  metrics.add_gauge("zone_overcommit_ratio", "The multiple of that which may be provisioned.",
+                    ratio);
+  metrics.add_gauge("zone_provisioned_bytes", "The sizes of the replicas, and what snapshots pin.",
+                    status.provisioned_bytes());
+  metrics.add_gauge("zone_spare_bytes", "What may still be provisioned.",
+                    subtract_saturating(get_provisioning_limit(status.capacity_bytes(), ratio),
+                                        status.provisioned_bytes()));
+  metrics.add_gauge("zone_stored_bytes", "The physical space in use, without standbys and caches.",
+                    status.stored_bytes());
+  metrics.add_gauge("zone_overcommitted_disks",
+                    "Disks whose provisioned bytes exceed their capacity.",
+                    status.overcommitted_disk_count());
+  if (status.has_seconds_until_full()) {
+    metrics.add_gauge("zone_seconds_until_disk_full", "For the first of those, at its recent rate.",
+                      status.seconds_until_full());
+  }
   metrics.add_gauge("zone_shared_rack_volumes", "Volumes with both replicas in one rack.",
                     status.shared_rack_count());
   metrics.add_gauge("zone_domains", "The failure domains of the zone's servers.",

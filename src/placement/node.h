@@ -58,6 +58,7 @@ struct KeptCopy {
   std::uint64_t size_bytes = 0;
   std::uint64_t stored_bytes = 0;
   pb::KeptCopyReport::Content content = pb::KeptCopyReport::RELEASABLE;
+  bool awaits_only_audits = false;
 };
 
 // `items` is sorted by pair id.
@@ -183,6 +184,11 @@ struct Node {
     const KeptCopy* copy = find_by_pair_id(kept_copies, pair_id);
     return copy != nullptr && find_candidate(pair_id) == nullptr ? copy : nullptr;
   }
+  // A former member that is kept only until the members' audits end. A copy to it is a delta.
+  [[nodiscard]] bool has_audited_copy(PairId pair_id) const {
+    const KeptCopy* copy = find_kept_copy(pair_id);
+    return copy != nullptr && copy->awaits_only_audits;
+  }
   // The size up to which a replica of the pair fits.
   [[nodiscard]] std::uint64_t get_room_for(PairId pair_id) const {
     const std::uint64_t free_bytes = space.get_free_bytes() + space.get_reservation(pair_id);
@@ -207,7 +213,11 @@ struct Node {
     // remaining bytes, and the comparison itself is paced (journal/write-stall.md).
     constexpr std::uint64_t kAssumedDeltaDivisor = 64;
     const Candidate* copy = find_copy(pair_id);
-    if (copy == nullptr) return stored_bytes;
+    if (copy == nullptr) {
+      if (!has_audited_copy(pair_id)) return stored_bytes;
+      return std::max(subtract_saturating(stored_bytes, find_kept_copy(pair_id)->stored_bytes),
+                      stored_bytes / kAssumedDeltaDivisor);
+    }
     constexpr std::uint64_t kDirtyBytesPerWrite = 256 * kKiB;  // One of the store's chunks.
     const std::uint64_t outdated_bytes =
         copy->watermark == 0

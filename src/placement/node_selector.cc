@@ -95,7 +95,8 @@ NodeSelector::Score NodeSelector::score_node(const Node& node, double load,
       .is_saturated = std::isinf(load),
       .shares_server = affinity.shares_server(node),
       .usage =
-          node.space.get_utilization(size_bytes) + load + noise + (node.impaired_at ? 1 : 0) +
+          std::max(node.space.get_utilization(size_bytes), node.space.get_physical_utilization()) +
+          load + noise + (node.impaired_at ? 1 : 0) +
           static_cast<double>(node.failed_link_count) / static_cast<double>(node.peers.size() + 1)};
   if (node.space.get_free_bytes() < size_bytes + node.kept_free_bytes) score.usage += 1;
   score.usage += node.space.get_pool_imbalance();

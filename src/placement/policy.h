@@ -32,6 +32,9 @@ struct Settings {
   // The fraction of a server's bandwidth, in each direction, that copies may use. The rest is
   // for heartbeats and tenants.
   double server_cap = 0.95;
+  // Above 1, more is provisioned than the disks can store, and writes to new chunks wait when they
+  // are full. Raise it for volumes that stay partly empty (journal/thin-provisioning.md).
+  double overcommit_ratio = 1;
   std::map<std::string, ServerMode> server_modes;
   // The servers in maintenance whose recently written volumes move away.
   std::set<std::string> rebooting_servers;

@@ -237,8 +237,10 @@ class SpacePlan {
 bool has_room_to_rebalance(const Node& target, const ReportedReplica& replica,
                            std::uint64_t planned_bytes) {
   return target.get_room_for(replica.pair_id) >=
-         replica.get_occupied_bytes() + planned_bytes +
-             std::max(target.space.get_snapshot_margin(), target.kept_free_bytes);
+             replica.get_occupied_bytes() + planned_bytes +
+                 std::max(target.space.get_snapshot_margin(), target.kept_free_bytes) &&
+         target.space.can_store(replica.size_bytes, replica.stored_bytes + replica.pinned_bytes,
+                                /*can_wait=*/true);
 }
 
 void Rebalancer::balance_space(Time now) {

@@ -70,8 +70,9 @@ void Scheduler::set_settings(const Settings& settings, Time now) {
     }
   }
   zone_.set_server_modes(settings.server_modes);
-  if (previous_limits != std::pair{get_budget(), get_copy_limit()}) {
-    // Every node is told of its standing rejoin rate at once.
+  if (zone_.set_overcommit_ratio(settings.overcommit_ratio) ||
+      previous_limits != std::pair{get_budget(), get_copy_limit()}) {
+    // Every node is told of the ratio and of its standing rejoin rate at once.
     for (const Node& node : zone_.get_nodes()) {
       if (node.is_reporting) outbox_.try_emplace(node.index);
     }
@@ -320,6 +321,7 @@ Time Scheduler::get_next_plan_time() const {
 void Scheduler::plan_moves(Time now) {
   next_moves_at_ = now + kReportInterval + get_work_interval(moves_.get_moves().size());
   moves_.refresh_moves(now);
+  evacuator_.cancel_needless_moves(now);
   evacuator_.evacuate_nodes(now);
   standbys_.evict_copies_of_draining_nodes(now);
   reboots_.plan_moves(now);
@@ -445,6 +447,7 @@ pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number,
   grants.set_number(ledger_.issue_grants(index, received_at + add_clock_drift(kGrantTerm)));
   grants.set_report_number(report_number);
   grants.set_has_degraded_list(tracker_.has_degraded_list(index));
+  if (settings_.overcommit_ratio > 1) grants.set_overcommit_ratio(settings_.overcommit_ratio);
   grants.set_is_relay_stopped(get_budget() == 0);
   grants.set_standing_rejoin_rate(rejoins_.get_standing_rate(zone_.get_node(index)));
   grants.set_figure_interval_ms(to_milliseconds(figure_interval_));

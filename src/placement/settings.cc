@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/credit_limits.h"
 #include "protocol/error.h"
 #include "protocol/feature_level.h"
 
@@ -30,6 +31,19 @@ Status update_settings(const pb::UpdateRecoverySettings& call, pb::PlacementReco
   if (call.has_server_cap() && !(call.server_cap() > 0 && call.server_cap() <= 1)) {
     return make_error(StatusCode::kInvalidArgument,
                       "server_cap is {}; it must be above 0 and at most 1", call.server_cap());
+  }
+  const double ratio = call.overcommit_ratio();
+  if (call.has_overcommit_ratio() && !(ratio >= 1 && ratio <= kMaxOvercommitRatio)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "overcommit_ratio is {}; it must be between 1 and {}", ratio,
+                      kMaxOvercommitRatio);
+  }
+  if (ratio > 1 && record.format_version() < to_number(FeatureLevel::kLevel4)) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "an overcommit_ratio of {} needs feature level 4, and the zone has {}; finish "
+        "its upgrade",
+        ratio, record.format_version());
   }
   record.mutable_settings()->MergeFrom(call);
   return {};
@@ -108,6 +122,7 @@ Result<Settings> decode_settings(const pb::PlacementRecord& record,
   if (stored.has_is_standby_enabled()) settings.is_standby_enabled = stored.is_standby_enabled();
   settings.standby_threshold_bytes = stored.standby_threshold_bytes();
   if (stored.has_server_cap()) settings.server_cap = stored.server_cap();
+  settings.overcommit_ratio = to_overcommit_ratio(stored.overcommit_ratio());
   for (const pb::SetServerMode& entry : record.server_modes()) {
     settings.server_modes[entry.server_name()] = entry.mode();
     if (entry.moves_written_volumes()) settings.rebooting_servers.insert(entry.server_name());

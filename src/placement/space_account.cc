@@ -6,12 +6,62 @@
 #include "common/saturating.h"
 
 namespace bulkhead::placement {
+namespace {
+
+// The rate at which a disk fills is taken over one to two of these, and never over less than the
+// minimum, in which credits come and go.
+constexpr Duration kFillInterval = std::chrono::minutes(5);
+constexpr Duration kMinFillInterval = std::chrono::seconds(5);
+
+}  // namespace
+
+// Beyond the physical capacity, a disk takes new sizes only in proportion to its physical room.
+std::uint64_t SpaceAccount::compute_disk_free_bytes() const {
+  const std::uint64_t used_bytes = get_used_bytes() + other_used_bytes_;
+  const std::uint64_t free_bytes = subtract_saturating(get_disk_capacity(), used_bytes);
+  if (!is_thin_provisioned() || !can_overcommit()) return free_bytes;
+  const std::uint64_t room_bytes = get_provisioning_limit(
+      subtract_saturating(get_thin_room_bytes(), get_disk_capacity() / 100 * kSafeRoomPercent),
+      overcommit_ratio_);
+  const std::uint64_t reserved_bytes = used_bytes - provisioned_bytes_ - other_provisioned_bytes_;
+  return std::max(free_bytes,
+                  std::min(subtract_saturating(pool_node_count_ * capacity_bytes_, used_bytes),
+                           subtract_saturating(room_bytes, reserved_bytes)));
+}
+
+bool SpaceAccount::can_store(std::uint64_t size_bytes, std::uint64_t stored_bytes,
+                             bool can_wait) const {
+  return !is_thin_provisioned() || !can_overcommit() ||
+         provisioned_bytes_ + other_provisioned_bytes_ + size_bytes <= get_disk_capacity() ||
+         get_thin_room_bytes() >=
+             stored_bytes + (can_wait ? get_disk_capacity() / 100 * kSafeRoomPercent : 0);
+}
+
+void SpaceAccount::sample_room(Time now) {
+  const RoomSample sample{now, get_thin_room_bytes()};
+  if (!room_samples_) room_samples_ = {sample, sample, sample};
+  auto& [previous, current, last] = *room_samples_;
+  last = sample;
+  if (now - current.time >= kFillInterval) previous = std::exchange(current, sample);
+}
+
+std::optional<double> SpaceAccount::estimate_seconds_until_full() const {
+  if (!may_fill_up() || !room_samples_) return std::nullopt;
+  const auto& [first, current, last] = *room_samples_;
+  if (last.room_bytes < kMiB) return 0;
+  if (last.time - first.time < kMinFillInterval || last.room_bytes >= first.room_bytes)
+    return std::nullopt;
+  return to_seconds(last.time - first.time) * static_cast<double>(last.room_bytes) /
+         static_cast<double>(first.room_bytes - last.room_bytes);
+}
 
 void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
   unwritten_bytes_ =
       report.has_unwritten_bytes() ? std::optional(report.unwritten_bytes()) : std::nullopt;
   thin_room_bytes_ =
       report.has_thin_room_bytes() ? std::optional(report.thin_room_bytes()) : std::nullopt;
+  if (can_overcommit()) sample_room(now);
+  committed_bytes_ = report.committed_bytes();
   std::uint64_t provisioned_bytes = report.provisioned_bytes();
   std::uint64_t released_bytes = 0;
   for (const pb::CandidateReport& candidate : report.candidates()) {

@@ -30,7 +30,7 @@ std::uint64_t compute_standby_room(
   for (const NodeIndex index : zone.list_pool_nodes(node)) {
     if (index == node.index) continue;
     const Node& other = zone.get_node(index);
-    const std::uint64_t free_bytes = other.space.get_free_share();
+    const std::uint64_t free_bytes = other.space.get_lendable_bytes();
     const std::uint64_t unwritten_bytes = other.space.get_standby_capacity() - free_bytes;
     room += scale_rate(free_bytes, share);
     used_bytes += subtract_saturating(get_standby_bytes(other), scale_rate(unwritten_bytes, share));
@@ -445,7 +445,11 @@ void StandbyPlanner::evict_copies_of_draining_nodes(Time now) {
 }
 
 void StandbyPlanner::evict_standbys(const Node& node, Time now) {
-  if (node.space.get_standby_bytes() <= node.space.get_standby_capacity()) return;
+  // A node with credits evicts a standby by itself, when a write needs its space.
+  if (node.space.can_overcommit() ||
+      node.space.get_standby_bytes() <= node.space.get_standby_capacity()) {
+    return;
+  }
   const std::uint64_t room = compute_standby_room(
       zone_, node, 1, [](const Node& other) { return other.space.get_standby_bytes(); });
   std::uint64_t excess_bytes = subtract_saturating(

@@ -232,7 +232,9 @@ void StatusReporter::summarize_servers(Time now) {
     if (!node.is_registered) continue;
     if (node.is_reporting) {
       summary_.set_reporting_node_count(summary_.reporting_node_count() + 1);
-      summary_.set_capacity_bytes(summary_.capacity_bytes() + node.space.get_capacity());
+      summary_.set_capacity_bytes(summary_.capacity_bytes() + node.space.get_physical_capacity());
+      summary_.set_stored_bytes(summary_.stored_bytes() + node.space.get_committed_bytes());
+      summarize_filling_disk(node);
       summary_.set_provisioned_bytes(summary_.provisioned_bytes() + node.space.get_used_bytes());
       summary_.set_shared_rack_count(summary_.shared_rack_count() +
                                      std::ranges::count(zone.list_replicas_in_shared_rack(node),
@@ -264,6 +266,17 @@ void StatusReporter::summarize_servers(Time now) {
   for (auto& [name, server] : servers) *summary_.add_servers() = std::move(server);
   summary_.set_are_standbys_held_down(scheduler_.get_standby_hold_down().is_active());
   summary_.set_is_failure_correlated(zone.is_failure_correlated());
+}
+
+void StatusReporter::summarize_filling_disk(const Node& node) {
+  const auto& pool_ids = node.description.pool_node_ids();
+  if (!node.space.may_fill_up() || (!pool_ids.empty() && NodeId(pool_ids[0]) != node.id)) return;
+  summary_.set_overcommitted_disk_count(summary_.overcommitted_disk_count() + 1);
+  const std::optional<double> seconds = node.space.estimate_seconds_until_full();
+  if (!seconds || (summary_.has_seconds_until_full() && summary_.seconds_until_full() <= *seconds))
+    return;
+  summary_.set_seconds_until_full(*seconds);
+  summary_.set_first_full_server(node.get_server_name());
 }
 
 void StatusReporter::summarize_domains() {
@@ -307,6 +320,7 @@ void StatusReporter::summarize_settings() {
   message.set_is_standby_enabled(settings.is_standby_enabled);
   message.set_standby_threshold_bytes(settings.standby_threshold_bytes);
   message.set_server_cap(settings.server_cap);
+  message.set_overcommit_ratio(settings.overcommit_ratio);
   summary_.mutable_prioritized_volume_ids()->Add(settings.prioritized_volume_ids.begin(),
                                                  settings.prioritized_volume_ids.end());
 }

@@ -34,6 +34,7 @@ class StatusReporter {
   void summarize_queue(Time now);
   void summarize_task(const Task& task, Time now);
   void summarize_servers(Time now);
+  void summarize_filling_disk(const Node& node);
   void summarize_domains();
   void summarize_settings();
   void add_findings(pb::RecoveryStatus& status) const;

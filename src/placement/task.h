@@ -29,7 +29,7 @@ enum class MoveReason : std::uint8_t {
   kDrain,
   kReboot,         // Off a server in maintenance.
   kRelayed,        // The members' link has been down for long.
-  kOvercommit,     // Off a disk whose volumes' sizes exceed its capacity.
+  kOvercommit,     // Off a disk that exceeds its limit, or that is filling up.
   kSnapshotSpace,  // Off a node whose snapshots are running out of space.
   kResize,
   kRequested,     // By `volume move`.

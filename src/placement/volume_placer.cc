@@ -204,7 +204,15 @@ Result<VolumePlacer::Pair> VolumePlacer::reserve_growth(const pb::ReserveGrowth&
   }
   BULKHEAD_RETURN_IF_ERROR(check_growth_reserve(request, *nodes[0], *nodes[1]));
   for (const Node* node : nodes) {
-    if (node->space.get_free_bytes() >= node->space.get_unreserved_bytes(growth)) continue;
+    if (node->space.can_grow(growth)) continue;
+    if (node->space.is_thin_provisioned() &&
+        request.size_bytes() > node->space.get_disk_capacity()) {
+      return make_error(StatusCode::kResourceExhausted,
+                        "a disk of the volume has a capacity of {}, less than the new size of {}; "
+                        "choose a smaller size",
+                        format_size(node->space.get_disk_capacity()),
+                        format_size(request.size_bytes()));
+    }
     return make_error(StatusCode::kResourceExhausted,
                       "a server of the volume has {} free, less than the {} to add; choose a "
                       "smaller size or delete volumes",
@@ -245,7 +253,7 @@ const Node* VolumePlacer::find_member_to_move(const pb::ReserveGrowth& request) 
   const Node* first_moved = nullptr;
   for (const std::size_t role : {1, 0}) {
     const SpaceAccount& space = members[role]->space;
-    if (space.get_free_bytes() >= space.get_unreserved_bytes(make_growth(request))) continue;
+    if (space.can_grow(make_growth(request))) continue;
     const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
     const auto target = std::ranges::find_if(free_index, [&](const auto& entry) {
       const Node& node = zone_.get_node(entry.second);
@@ -262,9 +270,10 @@ const Node* VolumePlacer::find_member_to_move(const pb::ReserveGrowth& request) 
   return first_moved;
 }
 
+// New volumes leave the space that the members of overcommitted disks need for their return.
 std::uint64_t VolumePlacer::get_recovery_bytes() const {
   return scale_rate(zone_.get_capacity(), policy_.recovery_reserve) +
-         queue_.get_demand().space_bytes;
+         zone_.get_overcommitted_bytes() + queue_.get_demand().space_bytes;
 }
 
 // A member that has moved for this growth has reserved its part already.

@@ -35,7 +35,8 @@ Candidate to_candidate(const pb::CachedCopyReport& report) {
 }
 
 KeptCopy to_candidate(const pb::KeptCopyReport& report) {
-  return {PairId(report.volume_id()), report.size_bytes(), report.stored_bytes(), report.content()};
+  return {PairId(report.volume_id()), report.size_bytes(), report.stored_bytes(), report.content(),
+          report.awaits_only_audits()};
 }
 
 template <typename Copy, typename Reports, typename OnChange>
@@ -84,7 +85,7 @@ Node& ZoneMap::describe_node(const pb::NodeDescription& description) {
   server_nodes_[node.server].push_back(node.index);
   const auto mode = server_modes_.find(node.get_server_name());
   node.mode = mode == server_modes_.end() ? pb::SetServerMode::IN_SERVICE : mode->second;
-  node.space.set_capacity(description.capacity_bytes());
+  node.space.set_capacity(description.capacity_bytes(), overcommit_ratio_);
   index_space(node);
   return node;
 }
@@ -117,6 +118,13 @@ void ZoneMap::set_server_modes(const std::map<std::string, ServerMode>& modes) {
   for (Node& node : nodes_) {
     if (node.description.has_member()) describe_node(pb::NodeDescription(node.description));
   }
+}
+
+bool ZoneMap::set_overcommit_ratio(double ratio) {
+  if (std::exchange(overcommit_ratio_, ratio) == ratio) return false;
+  for (Node& node : nodes_) node.space.set_capacity(node.description.capacity_bytes(), ratio);
+  for (const Node& node : nodes_) index_space(node);
+  return true;
 }
 
 void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
@@ -392,12 +400,13 @@ void ZoneMap::index_node_space(const Node& node) {
   IndexedSpace current;
   if (node.is_in_service() && node.cleared_for_volume_id == 0) {
     current = {true, node.space.get_free_bytes(), node.space.get_free_share(),
-               node.space.get_capacity()};
+               node.space.get_capacity(), node.space.get_overcommitted_share()};
   }
   domain_index_.update_node(node,
                             current.is_indexed ? std::optional(current.free_bytes) : std::nullopt);
   const IndexedSpace previous = std::exchange(indexed_spaces_[node.index], current);
   free_bytes_ += current.free_share - previous.free_share;
+  overcommitted_bytes_ += current.overcommitted_share - previous.overcommitted_share;
   capacity_bytes_ += current.capacity_bytes - previous.capacity_bytes;
   if (previous.is_indexed == current.is_indexed && previous.free_bytes == current.free_bytes) {
     return;
@@ -465,6 +474,14 @@ std::vector<NodeIndex> ZoneMap::find_candidate_holders(PairId pair_id) const {
 
 std::vector<NodeIndex> ZoneMap::find_copy_holders(PairId pair_id) const {
   std::vector<NodeIndex> holders = find_candidate_holders(pair_id);
+  cache_holders_.append_holders(pair_id, holders);
+  return holders;
+}
+
+std::vector<NodeIndex> ZoneMap::find_delta_targets(PairId pair_id) const {
+  std::vector<NodeIndex> holders = find_kept_copy_holders(pair_id);
+  std::erase_if(holders, [&](NodeIndex index) { return !nodes_[index].has_audited_copy(pair_id); });
+  candidate_holders_.append_holders(pair_id, holders);
   cache_holders_.append_holders(pair_id, holders);
   return holders;
 }

@@ -47,6 +47,8 @@ class ZoneMap {
   void set_registered_nodes(std::span<const pb::NodeDescription> descriptions);
   // Sets each node's server_bandwidth. Call after the two functions above.
   void sum_server_bandwidths();
+  // Returns whether it has changed.
+  bool set_overcommit_ratio(double ratio);
   void set_server_modes(const std::map<std::string, ServerMode>& modes);
 
   // The changes of `report`, if it has any, must be to the lists that the node has here.
@@ -103,6 +105,8 @@ class ZoneMap {
   [[nodiscard]] std::vector<NodeIndex> find_candidate_holders(PairId pair_id) const;
   // Those, and the nodes that hold a cached copy of it.
   [[nodiscard]] std::vector<NodeIndex> find_copy_holders(PairId pair_id) const;
+  // Those, and the former members that only wait for audits.
+  [[nodiscard]] std::vector<NodeIndex> find_delta_targets(PairId pair_id) const;
   [[nodiscard]] std::vector<NodeIndex> find_kept_copy_holders(PairId pair_id) const;
   // Whether the volume is in use, and so will probably be written again soon.
   [[nodiscard]] bool is_recently_written(const ReportedReplica& replica, Time now) const;
@@ -118,6 +122,7 @@ class ZoneMap {
   [[nodiscard]] const FreeIndex& get_free_index() const { return free_index_; }
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_bytes_; }
+  [[nodiscard]] std::uint64_t get_overcommitted_bytes() const { return overcommitted_bytes_; }
   // Whether `size_bytes` more would leave `reserve`, a fraction of the capacity, free.
   [[nodiscard]] bool has_room(std::uint64_t size_bytes, double reserve) const {
     return static_cast<double>(free_bytes_) >=
@@ -146,6 +151,7 @@ class ZoneMap {
     std::uint64_t free_bytes = 0;
     std::uint64_t free_share = 0;
     std::uint64_t capacity_bytes = 0;
+    std::uint64_t overcommitted_share = 0;
   };
 
   // What tasks depend on: reporting, registered, reported and derived health, mode.
@@ -188,6 +194,8 @@ class ZoneMap {
   std::uint64_t slow_free_bytes_ = 0;
   bool was_snapshot_space_low_ = false;  // On any node, during this leader's term.
   std::uint64_t capacity_bytes_ = 0;
+  std::uint64_t overcommitted_bytes_ = 0;
+  double overcommit_ratio_ = 1;
   std::uint64_t bandwidth_ = 0;
   bool is_failure_correlated_ = false;
   Duration receive_delay_{};

@@ -12,4 +12,23 @@ constexpr std::uint64_t get_credit_floor(std::uint64_t size_bytes) {
   return std::clamp(round_down(size_bytes / 64, kMiB), kMiB, 16 * kMiB);
 }
 
+inline constexpr double kMaxOvercommitRatio = 20;
+
+// A ratio is 0 in a message from a process that has none.
+constexpr double to_overcommit_ratio(double ratio) {
+  return ratio >= 1 ? std::min(ratio, kMaxOvercommitRatio) : 1;
+}
+
+// What may be provisioned of `capacity_bytes`.
+constexpr std::uint64_t get_provisioning_limit(std::uint64_t capacity_bytes, double ratio) {
+  return static_cast<std::uint64_t>(static_cast<double>(capacity_bytes) * ratio);
+}
+
+// Percentages of an overcommitted disk's capacity that members may still take. As they are passed,
+// the disk frees trimmed rows, takes no volume that can wait, and purges volumes and moves them
+// away.
+inline constexpr std::uint64_t kReclaimRoomPercent = 25;
+inline constexpr std::uint64_t kSafeRoomPercent = 10;
+inline constexpr std::uint64_t kLowRoomPercent = 5;
+
 }  // namespace bulkhead

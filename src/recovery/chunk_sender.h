@@ -45,6 +45,7 @@ class ChunkSender final : public WriteObserver {
   // A message that only raises the watermark, if everything is sent and it trails the commits.
   std::optional<Piece> take_progress();
 
+  [[nodiscard]] bool is_listing() const override { return !schedule_.is_listed(); }
   [[nodiscard]] bool is_finished() const { return schedule_.is_finished() && reads_.empty(); }
   // Of the whole volume, once the candidate has all pieces so far.
   [[nodiscard]] Sequence get_sent_watermark() const { return sent_watermark_; }

@@ -250,6 +250,7 @@ void CopySource::begin_copy(Replica& replica) {
   begin.set_oldest_listable_sequence(replica.get_stored().oldest_listable_sequence);
   if (grant_.purpose() == pb::CopyGrant::MOVE)
     begin.set_pinned_bytes(context_.store.compute_snapshot_sizes(pair_id_).copy_pinned_bytes);
+  if (grant_.may_overcommit()) begin.set_thin_bytes(context_.store.get_stored_bytes(pair_id_));
   begin.set_has_proof(replica.get_integrity() == Integrity::kProven);
   if (grant_.purpose() == pb::CopyGrant::REMIRROR) {
     pb::BeginCopy::Remirror& remirror = *begin.mutable_remirror();
@@ -258,7 +259,6 @@ void CopySource::begin_copy(Replica& replica) {
     remirror.set_has_bad_blocks(replica.get_bad_block_count() > 0 ||
                                 (replica.get_record().may_hold_missing_blocks() &&
                                  begin.last_sequence() > begin.committed_sequence()));
-    if (grant_.may_overcommit()) remirror.set_thin_bytes(context_.store.get_stored_bytes(pair_id_));
     remirror.set_is_peer_lost(context_.replicas.get_trust().is_peer_lost(replica));
     const std::vector<std::uint64_t> cut_ids =
         context_.replicas.get_snapshots().list_cut_ids(pair_id_, /*includes_damaged=*/false);

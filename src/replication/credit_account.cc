@@ -90,6 +90,12 @@ void KnownRows::add_answer(std::uint64_t first_index, std::span<const std::uint6
   }
 }
 
+void KnownRows::forget_query_range(std::uint64_t first_index) {
+  answered_indexes_.erase(first_index);
+  for (std::uint64_t index = 0; index < kQueryChunkCount; index += kChunksPerMask)
+    masks_.erase((first_index + index) / kChunksPerMask);
+}
+
 std::optional<std::uint64_t> KnownRows::find_open_query(ByteRange range) const {
   for (std::uint64_t index = round_down(range.offset / kChunkSize, kQueryChunkCount);
        index * kChunkSize < range.get_end(); index += kQueryChunkCount) {

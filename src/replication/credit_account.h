@@ -70,6 +70,7 @@ class KnownRows {
   [[nodiscard]] std::optional<std::uint64_t> find_open_query(ByteRange range) const;
   // Only this pairing's writes add rows afterwards, so the query need not be repeated.
   void add_answer(std::uint64_t first_index, std::span<const std::uint64_t> masks);
+  void forget_query_range(std::uint64_t first_index);
 
  private:
   absl::flat_hash_map<std::uint64_t, std::uint64_t> masks_;  // By index / kChunksPerMask.
@@ -87,12 +88,17 @@ struct PairCredits {
     // Until `retry_at`, the member is asked only for less than it has refused.
     std::uint64_t refused_bytes = 0;
     Time retry_at = Time::min();
+    // The last pass that frees its trimmed rows, one query's range at a time.
+    Sequence reclaimed_sequence;
+    Time reclaimed_at = Time::min();
+    std::optional<std::uint64_t> reclaim_index;  // No value once the pass has ended.
   };
 
   Member primary;
   Member mirror;
   KnownRows mirror_rows;
   std::uint64_t recent_debit_bytes = 0;  // Since the last review.
+  Sequence last_trim_sequence;
   bool is_first_review_scheduled = false;
   bool is_retry_pending = false;
   std::optional<Time> refused_at;  // When a waiting write last got no credit.

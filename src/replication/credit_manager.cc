@@ -14,6 +14,12 @@ constexpr Duration kReviewInterval = std::chrono::seconds(1);
 // Space becomes free in the background, without an event.
 constexpr Duration kCreditRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kCreditRefusalLifetime = 5 * kCreditRetryInterval;
+// A standby that lacks a trim whose row is gone is copied again, so a pass begins this late.
+constexpr Duration kReclaimDelay = std::chrono::seconds(1);
+// Between two steps, a waiting write can ask for credit.
+constexpr Duration kReclaimStepDelay = std::chrono::milliseconds(1);
+// Without a new trim, a row can become free by the end of a snapshot or of a copy.
+constexpr Duration kReclaimRepeatInterval = std::chrono::seconds(20);
 
 std::uint64_t get_target_bytes(const Replica& replica, const PairCredits::Member& member) {
   return std::max(member.target_bytes, get_credit_floor(replica.get_config().size_bytes()));
@@ -62,6 +68,7 @@ void CreditManager::debit_write(Replica& replica, Sequence sequence, ByteRange r
   credits.primary.account.add_debit(sequence, debits.primary_bytes);
   credits.mirror.account.add_debit(sequence, debits.mirror_bytes);
   credits.recent_debit_bytes += std::max(debits.primary_bytes, debits.mirror_bytes);
+  if (is_trim) credits.last_trim_sequence = sequence;
   if (!is_trim && debits.mirror_bytes > 0) credits.mirror_rows.add_range(range);
 }
 
@@ -117,11 +124,21 @@ void CreditManager::send_request(Replica& replica, Member& member, pb::CreditReq
 
 void CreditManager::handle_message(Replica& replica, const pb::PeerMessage& message) {
   if (message.has_credit_request()) return serve_request(replica, message.credit_request());
-  handle_reply(replica, replica.get_progress().credits.mirror, message.credit_reply());
+  Member& mirror = replica.get_progress().credits.mirror;
+  if (message.credit_reply().is_reclaim_hint()) return begin_reclaim(replica, mirror);
+  handle_reply(replica, mirror, message.credit_reply());
 }
 
 void CreditManager::serve_request(Replica& replica, const pb::CreditRequest& request) {
   const PairId id = replica.get_id();
+  const StoredReplica& stored = replica.get_stored();
+  if (request.freed_trim_sequence() != 0 && request.first_index() < stored.size / kChunkSize &&
+      !replica.is_being_listed()) {
+    const std::uint64_t offset = request.first_index() * kChunkSize;
+    store_.free_trimmed_rows(
+        id, {offset, std::min(KnownRows::kQueryChunkCount * kChunkSize, stored.size - offset)},
+        std::min(Sequence(request.freed_trim_sequence()), stored.committed_sequence));
+  }
   replicas_.get_space().adjust_credit(replica, request);
   pb::PeerMessage message = make_peer_message(id, replica.get_pairing_id());
   pb::CreditReply& reply = *message.mutable_credit_reply();
@@ -152,7 +169,7 @@ void CreditManager::serve_request(Replica& replica, const pb::CreditRequest& req
 
 void CreditManager::handle_reply(Replica& replica, Member& member, const pb::CreditReply& reply) {
   if (member.account.finish_request(read_statement(Sequence(reply.sequence()), reply)) &&
-      !reply.row_masks().empty())
+      !reply.row_masks().empty() && &member == &replica.get_progress().credits.mirror)
     replica.get_progress().credits.mirror_rows.add_answer(
         reply.first_index(),
         {reply.row_masks().data(), static_cast<std::size_t>(reply.row_masks_size())});
@@ -162,6 +179,7 @@ void CreditManager::handle_reply(Replica& replica, Member& member, const pb::Cre
     member.refused_bytes =
         reply.credit_bytes() < member.needed_bytes ? member.needed_bytes : UINT64_MAX;
   }
+  if (member.reclaim_index) schedule_reclaim_step(replica, member, kReclaimStepDelay);
   ++generation_;
   replicas_.notify_change(replica.get_id());
 }
@@ -194,15 +212,77 @@ absl::btree_set<PairId> CreditManager::list_waiting_ids() const {
 }
 
 void CreditManager::update_replica(PairId id) {
+  if (!replicas_.get_space().has_credits()) return;
+  if (!reclaim_timer_.is_pending())
+    reclaim_timer_.start(kReviewInterval, [this] { request_reclaims(); });
   Replica* replica = replicas_.find_replica(id);
-  if (!replicas_.get_space().has_credits() || replica == nullptr || !replica->is_primary() ||
-      !replica->is_paired() ||
+  if (replica == nullptr || !replica->is_primary() || !replica->is_paired() ||
       std::exchange(replica->get_progress().credits.is_first_review_scheduled, true)) {
     return;
   }
   // A write that waited in an earlier pairing may not have seen it end.
   ++generation_;
   schedule_review(id);
+}
+
+void CreditManager::request_reclaims() {
+  reclaim_timer_.start(kReviewInterval, [this] { request_reclaims(); });
+  if (!replicas_.get_space().is_room_below(kReclaimRoomPercent)) return;
+  for (auto& [id, replica] : replicas_.get_replicas()) {
+    // A clone's stored bytes include its origin's.
+    if (!replica.is_paired() || (store_.get_head_row_bytes(id) <= store_.get_stored_bytes(id) &&
+                                 !replica.get_config().has_origin())) {
+      continue;
+    }
+    if (replica.is_primary()) {
+      begin_reclaim(replica, replica.get_progress().credits.primary);
+      continue;
+    }
+    pb::PeerMessage message = make_peer_message(id, replica.get_pairing_id());
+    message.mutable_credit_reply()->set_is_reclaim_hint(true);
+    send_to_peer_(replica, message);
+  }
+}
+
+void CreditManager::begin_reclaim(Replica& replica, Member& member) {
+  const Time now = runtime_.get_time();
+  if (member.reclaim_index ||
+      (replica.get_progress().credits.last_trim_sequence <= member.reclaimed_sequence &&
+       now < member.reclaimed_at + kReclaimRepeatInterval)) {
+    return;
+  }
+  member.reclaimed_sequence = replica.get_stored().committed_sequence;
+  member.reclaimed_at = now;
+  member.reclaim_index = 0;
+  schedule_reclaim_step(replica, member, kReclaimDelay);
+}
+
+// Like a shrink, a step follows the earlier writes, and no later write relies on its rows.
+void CreditManager::schedule_reclaim_step(Replica& replica, Member& member, Duration delay) {
+  const bool is_mirror = &member == &replica.get_progress().credits.mirror;
+  const auto run_step = [this, is_mirror, id = replica.get_id(),
+                         pairing_id = replica.get_pairing_id()] {
+    Replica* current = replicas_.find_pairing(id, pairing_id);
+    if (current == nullptr || !current->is_paired()) return;
+    PairCredits& credits = current->get_progress().credits;
+    Member& target = is_mirror ? credits.mirror : credits.primary;
+    if (!target.reclaim_index || target.account.is_request_pending() ||
+        runtime_.get_time() < target.reclaimed_at + kReclaimDelay) {
+      return;
+    }
+    const std::uint64_t first_index = *target.reclaim_index;
+    *target.reclaim_index += KnownRows::kQueryChunkCount;
+    if (*target.reclaim_index * kChunkSize >= current->get_config().size_bytes())
+      target.reclaim_index.reset();
+    if (is_mirror && !is_bug_injected("keep_reclaimed_rows"))
+      credits.mirror_rows.forget_query_range(first_index);
+    pb::CreditRequest request;
+    request.set_may_shrink(true);
+    request.set_first_index(first_index);
+    request.set_freed_trim_sequence(target.reclaimed_sequence);
+    send_request(*current, target, request);
+  };
+  runtime_.schedule(delay, scope_.wrap(run_step));
 }
 
 void CreditManager::schedule_review(PairId id) {
@@ -230,7 +310,7 @@ bool CreditManager::review_credits(Replica& replica) {
     const std::uint64_t target_bytes = get_target_bytes(replica, *member);
     // A member whose rows and target cover its size keeps its whole reservation.
     if (std::min(member->account.get_usable_bytes(), replica.get_config().size_bytes()) <=
-            2 * target_bytes ||
+            (debit_bytes > 0 ? 2 : 1) * target_bytes ||
         std::exchange(member->shrink_target_bytes, target_bytes) == target_bytes) {
       continue;
     }

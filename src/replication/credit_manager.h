@@ -59,6 +59,10 @@ class CreditManager {
   void schedule_review(PairId id);
   // Returns whether the pair needs another review.
   bool review_credits(Replica& replica);
+  // Has the primaries free the rows of trimmed chunks while this disk is low.
+  void request_reclaims();
+  void begin_reclaim(Replica& replica, Member& member);
+  void schedule_reclaim_step(Replica& replica, Member& member, Duration delay);
 
   Runtime& runtime_;
   Store& store_;
@@ -69,6 +73,7 @@ class CreditManager {
   std::uint64_t awaited_request_count_ = 0;
   absl::btree_set<PairId> reviewed_ids_;  // The pairs whose credits may be above the floor.
   Timer review_timer_{runtime_};
+  Timer reclaim_timer_{runtime_};
   CallbackScope scope_;
 };
 

@@ -121,13 +121,19 @@ Disposal decide_disposal(const DisposalFacts& facts) {
                                                           : Disposal::kKeepInUse;
 }
 
-// An image cannot be promoted, so a move retains one only to spare itself the wait for snapshots.
+bool awaits_only_audits(DisposalFacts facts) {
+  facts.is_beside_member = true;
+  return decide_disposal(facts) == Disposal::kDelete;
+}
+
+// An image cannot be promoted, so a move retains one only to spare itself the wait for snapshots
+// and for audits.
 std::optional<Disposal> decide_retention(DisposalFacts facts, bool is_remirror) {
   std::optional<MemberReport>& source =
       facts.cause == Cause::kCopyFromPrimary ? facts.primary : facts.mirror;
   facts.cut_ids.clear();
   if (!source || !source->is_usable || facts.is_retained ||
-      (!is_remirror && decide_disposal(facts) != Disposal::kDelete)) {
+      (!is_remirror && !awaits_only_audits(facts))) {
     return std::nullopt;
   }
   const Disposal disposal = check_member(facts, source);

@@ -77,6 +77,8 @@ enum class Disposal {
 
 // The only code that permits deleting a replica or a retained image (docs/former-members.md).
 Disposal decide_disposal(const DisposalFacts& facts);
+// Whether the members would release a former member if their audits found nothing.
+bool awaits_only_audits(DisposalFacts facts);
 // Whether a copy may begin on a former member that decide_disposal() keeps, once an image of it is
 // retained. If so, returns how the source's data alone compares with it.
 std::optional<Disposal> decide_retention(DisposalFacts facts, bool is_remirror);

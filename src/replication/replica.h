@@ -34,6 +34,8 @@ inline bool is_block_range(ByteRange range, std::uint64_t size) {
 // Told of each write to a replica, just before the store applies it.
 class WriteObserver {
  public:
+  // Whether it has yet to list changes from the store, which must then forget no trim.
+  [[nodiscard]] virtual bool is_listing() const { return false; }
   virtual void observe_write(ByteRange range) = 0;
 
  protected:
@@ -288,6 +290,9 @@ class Replica {
   [[nodiscard]] Sequence find_uncommitted_write(ByteRange range) const;
   void add_write_observer(WriteObserver* observer) { write_observers_.push_back(observer); }
   void remove_write_observer(WriteObserver* observer) { std::erase(write_observers_, observer); }
+  [[nodiscard]] bool is_being_listed() const {
+    return std::ranges::any_of(write_observers_, &WriteObserver::is_listing);
+  }
 
   // The blocks that are known to be bad.
   [[nodiscard]] std::uint64_t get_bad_block_count() const;

@@ -45,8 +45,7 @@ Result<Replica*> RetainedImages::create_image(ImageId source, pb::ReplicaRecord 
   while (store_id == 0 || store_.find_replica(store_id) != nullptr)
     store_id = PairId(runtime_.get_random());
   SpaceManager& space = replicas_.get_space();
-  // The store cannot pin the rows of a standby that has no reservation.
-  if (!space.try_reserve_replica(id, SpaceManager::Eviction::kStandbys) ||
+  if (!space.try_reserve_rows(id) ||
       !space.make_room(get_provisioned_size(store_.find_replica(id)->size, false), id) ||
       !store_.retain_image(source, store_id, encode_record(record)).ok()) {
     return make_space_error(id);

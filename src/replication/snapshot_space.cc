@@ -197,7 +197,7 @@ std::vector<std::uint64_t> SnapshotSpace::list_refused_sizes() const {
 
 std::uint64_t SnapshotSpace::compute_lacking_bytes() const {
   const std::vector<std::uint64_t> sizes = list_refused_sizes();
-  if (sizes.empty()) return replicas_.get_space().get_lacking_credit_bytes();
+  if (sizes.empty()) return replicas_.get_space().compute_lacking_bytes();
   const std::uint64_t needed_bytes = compute_needed_bytes(sizes.front());
   return needed_bytes - std::min(needed_bytes, replicas_.get_space().compute_unreserved_bytes());
 }

@@ -23,6 +23,8 @@ constexpr std::uint64_t kFileSystemEvictionBytes = 128 * kMiB;
 constexpr std::uint64_t kFileSystemStandbyBytes = 2 * kFileSystemEvictionBytes;
 // A credit that no write needs yet takes at most this part of the room.
 constexpr std::uint64_t kExtraCreditDivisor = 8;
+// The members that a disk has admitted beyond its limit leave this much to the others.
+constexpr std::uint64_t kEarlierMemberPercent = 1;
 constexpr Duration kLackingCreditLifetime = std::chrono::milliseconds(500);
 
 bool is_evictable_copy(const pb::BeginCopy& begin) {
@@ -66,6 +68,15 @@ std::uint64_t SpaceManager::compute_reserved_bytes() const {
          store_.compute_releasable_bytes(list_evictable_ids());
 }
 
+std::uint64_t SpaceManager::compute_reported_bytes() const {
+  std::uint64_t byte_count = compute_reserved_bytes() + store_.get_overcommitted_bytes();
+  for (const PairId id : overcommitted_ids_) {
+    if (cached_ids_.contains(id) || standby_ids_.contains(id))
+      byte_count -= store_.find_replica(id)->get_overcommitted_bytes();
+  }
+  return byte_count;
+}
+
 std::uint64_t SpaceManager::compute_evictable_physical_bytes() const {
   const std::vector<PairId> ids = list_evictable_ids();
   std::uint64_t byte_count = store_.compute_releasable_bytes(ids);
@@ -80,7 +91,7 @@ std::uint64_t SpaceManager::compute_evictable_physical_bytes() const {
 
 std::uint64_t SpaceManager::compute_unprovisioned_bytes() const {
   const DiskSpace disk = store_.get_disk_space();
-  return subtract_saturating(disk.capacity_bytes,
+  return subtract_saturating(get_provisioning_limit(disk.capacity_bytes, overcommit_ratio_),
                              disk.other_reserved_bytes + compute_reserved_bytes());
 }
 
@@ -92,6 +103,7 @@ std::uint64_t SpaceManager::compute_physical_room() const {
 
 // Without overcommitted replicas, the physical space is never the smaller one.
 std::uint64_t SpaceManager::compute_unreserved_bytes() const {
+  if (!is_provisioning_limited_) return compute_physical_room();
   const std::uint64_t byte_count = compute_unprovisioned_bytes();
   return store_.get_overcommitted_bytes() + store_.get_disk_space().other_overcommitted_bytes == 0
              ? byte_count
@@ -105,22 +117,57 @@ std::uint64_t SpaceManager::compute_disk_provisioned_bytes() const {
 
 // Writes that pin have no logged credit, and rely on the space that is kept here. A disk whose
 // sizes fit keeps no more than they leave, so it has room for every member's whole size.
-std::uint64_t SpaceManager::compute_credit_room(bool is_overcommitted) const {
+std::uint64_t SpaceManager::compute_member_room() const {
   const DiskSpace disk = store_.get_disk_space();
-  const std::uint64_t floor_bytes = disk.capacity_bytes / 100 * kPinningFloorPercent;
   const std::uint64_t provisioned_bytes = compute_disk_provisioned_bytes();
-  std::uint64_t kept_bytes =
-      floor_bytes + disk.other_set_aside_bytes + store_.get_set_aside_bytes();
-  if (provisioned_bytes <= disk.capacity_bytes) {
+  std::uint64_t kept_bytes = disk.other_set_aside_bytes + store_.get_set_aside_bytes();
+  if (disk.has_snapshots) kept_bytes += disk.capacity_bytes / 100 * kPinningFloorPercent;
+  if (provisioned_bytes <= disk.capacity_bytes)
     kept_bytes = std::min(kept_bytes, disk.capacity_bytes - provisioned_bytes);
-  } else if (is_overcommitted) {
-    kept_bytes += floor_bytes;  // The members that were here first wait last.
-  }
   return subtract_saturating(compute_physical_room(), kept_bytes);
+}
+
+std::uint64_t SpaceManager::compute_credit_room(bool is_overcommitted) const {
+  const std::uint64_t capacity = store_.get_disk_space().capacity_bytes;
+  const bool yields = is_overcommitted && compute_disk_provisioned_bytes() > capacity;
+  return subtract_saturating(compute_member_room(),
+                             yields ? capacity / 100 * kEarlierMemberPercent : 0);
+}
+
+std::uint64_t SpaceManager::compute_room_shortage(std::uint64_t percent) const {
+  const std::uint64_t capacity = store_.get_disk_space().capacity_bytes;
+  if (overcommit_ratio_ == 1 && compute_disk_provisioned_bytes() <= capacity) return 0;
+  return subtract_saturating(capacity / 100 * percent, compute_member_room());
+}
+
+std::uint64_t SpaceManager::compute_idle_bytes() const {
+  std::uint64_t stored_bytes = store_.get_set_aside_bytes();
+  for (const PairId id : standby_ids_) {
+    stored_bytes += subtract_saturating(store_.get_head_row_bytes(id),
+                                        store_.find_replica(id)->get_committed_bytes());
+  }
+  return subtract_saturating(store_.get_physical_free_bytes(), stored_bytes);
+}
+
+void SpaceManager::set_overcommit_ratio(double ratio) {
+  overcommit_ratio_ = has_credits_ ? to_overcommit_ratio(ratio) : 1;
+  update_provisioning_limit();
+}
+
+// After a restart or a lower ratio, a limit that the disk exceeds would stop all writes that pin.
+void SpaceManager::update_provisioning_limit() {
+  const DiskSpace disk = store_.get_disk_space();
+  const bool is_limited = !has_credits_ || (overcommit_ratio_ == 1 &&
+                                            disk.other_reserved_bytes + compute_reserved_bytes() <=
+                                                disk.capacity_bytes);
+  if (std::exchange(is_provisioning_limited_, is_limited) == is_limited) return;
+  store_.set_provisioning_limited(is_limited);
+  schedule_allocations();
 }
 
 void SpaceManager::enable_credits() {
   if (std::exchange(has_credits_, true)) return;
+  update_provisioning_limit();
   for (const auto& [id, replica] : replicas_.get_replicas()) replicas_.notify_change(id);
 }
 
@@ -148,11 +195,11 @@ void SpaceManager::adjust_credit(const Replica& replica, const pb::CreditRequest
     return;
   }
   if (!make_physical_room(added_bytes, id)) return;
+  // Its rows would evict standbys for writes that have not asked for them.
   const std::uint64_t extra_bytes =
       std::min({subtract_saturating(request.target_bytes(), *credit_bytes + added_bytes),
                 (room_bytes - added_bytes) / kExtraCreditDivisor,
-                subtract_saturating(store_.get_physical_free_bytes(),
-                                    added_bytes + store_.get_set_aside_bytes())});
+                subtract_saturating(compute_idle_bytes(), added_bytes)});
   added_bytes += round_down(extra_bytes, kChunkSize);
   store_.set_credit(id, *credit_bytes + added_bytes, stored.is_overcommitted).IgnoreError();
 }
@@ -160,6 +207,16 @@ void SpaceManager::adjust_credit(const Replica& replica, const pb::CreditRequest
 std::uint64_t SpaceManager::get_lacking_credit_bytes() const {
   return runtime_.get_time() < credit_refused_at_ + kLackingCreditLifetime ? lacking_credit_bytes_
                                                                            : 0;
+}
+
+std::uint64_t SpaceManager::compute_lacking_bytes() const {
+  const std::uint64_t byte_count = get_lacking_credit_bytes();
+  if (byte_count > 0 || !has_credits_ ||
+      compute_disk_provisioned_bytes() <= store_.get_disk_space().capacity_bytes) {
+    return byte_count;
+  }
+  // A purge for a shortage that it cannot end would be refused.
+  return is_room_below(kLowRoomPercent) ? 1 : 0;
 }
 
 std::uint64_t SpaceManager::compute_unwritten_bytes() const {
@@ -171,13 +228,7 @@ std::uint64_t SpaceManager::compute_unwritten_bytes() const {
                  ? std::min(stored_bytes, store_.compute_releasable_bytes({&id, 1}))
                  : stored_bytes;
   }
-  if (!has_credits_)
-    return subtract_saturating(bytes + compute_reserved_bytes(), store_.get_capacity());
-  // Placement adds the shard's part of the space that no size claims.
-  const std::uint64_t capacity = store_.get_disk_space().capacity_bytes;
-  return subtract_saturating(bytes,
-                             subtract_saturating(capacity, compute_disk_provisioned_bytes()) /
-                                 (capacity / store_.get_nominal_capacity()));
+  return subtract_saturating(bytes + compute_reserved_bytes(), store_.get_capacity());
 }
 
 bool SpaceManager::make_room(std::uint64_t byte_count, PairId spared_id) {
@@ -265,7 +316,22 @@ bool SpaceManager::try_reserve_replica(PairId id, Eviction eviction) {
   return true;
 }
 
-// A copy of an unavailable volume may be all that is left of it.
+bool SpaceManager::try_reserve_rows(PairId id) {
+  if (store_.find_replica(id)->is_reserved) return true;
+  if (!has_credits_) return try_reserve_replica(id, Eviction::kStandbys);
+  const std::uint64_t row_bytes = store_.get_head_row_bytes(id);
+  if (row_bytes > compute_member_room() ||
+      !make_physical_room(
+          subtract_saturating(row_bytes, store_.find_replica(id)->get_committed_bytes()), id) ||
+      !store_.set_credit(id, 0, /*is_overcommitted=*/true).ok()) {
+    return false;
+  }
+  index_replica(*replicas_.find_replica(id));
+  return true;
+}
+
+// A copy of an unavailable volume may be all that is left of it. The standby of a degraded one
+// becomes a cached copy while it waits for its promotion.
 std::optional<SpaceManager::EvictionRank> SpaceManager::rank_victim(const Replica& replica) const {
   if (!replica.is_incomplete_candidate() || replica.is_needed_candidate()) return std::nullopt;
   const auto promotion = promotion_times_.find(replica.get_id());
@@ -273,8 +339,10 @@ std::optional<SpaceManager::EvictionRank> SpaceManager::rank_victim(const Replic
                            runtime_.get_time() - promotion->second < kPromotionTimeout;
   Eviction kind = Eviction::kAllCandidates;
   if (!is_promoted && replica.is_evictable_standby()) kind = Eviction::kStandbys;
-  if (!is_promoted && replica.is_cached()) kind = Eviction::kCaches;
-  return EvictionRank(!is_volume_available(replica.get_id()), kind);
+  const VolumeHealth health = get_volume_health(replica.get_id());
+  if (!is_promoted && replica.is_cached())
+    kind = health == VolumeHealth::kDegraded ? Eviction::kStandbys : Eviction::kCaches;
+  return EvictionRank(health, kind);
 }
 
 // The next to be evicted comes first.
@@ -298,9 +366,9 @@ std::vector<std::pair<SpaceManager::EvictionRank, PairId>> SpaceManager::list_vi
 EvictableSpace SpaceManager::describe_evictable_space() const {
   const auto victims = list_victims(Eviction::kStandbys, PairId());
   if (victims.empty()) return {};
-  const auto [is_unavailable, kind] = victims.front().first;
+  const auto [health, kind] = victims.front().first;
   return {.byte_count = store_.compute_releasable_bytes(list_evictable_ids()),
-          .rank = (is_unavailable ? 2U : 0U) + (kind == Eviction::kCaches ? 0U : 1U),
+          .rank = 2U * static_cast<std::uint32_t>(health) + (kind == Eviction::kCaches ? 0U : 1U),
           .committed_bytes = compute_evictable_physical_bytes()};
 }
 
@@ -372,7 +440,7 @@ void SpaceManager::end_overcommitments() {
 
 void SpaceManager::forget_replica(PairId id) {
   if (undersized_ids_.erase(id) != 0) store_.mark_request_abandoned();
-  unavailable_ids_.erase(id);
+  volume_healths_.erase(id);
   cached_ids_.erase(id);
   standby_ids_.erase(id);
   promotion_times_.erase(id);
@@ -403,7 +471,10 @@ Status SpaceManager::allocate(std::uint64_t byte_count, Eviction eviction,
 
 Status SpaceManager::admit_copy(const pb::BeginCopy& begin) {
   if (!is_evictable_copy(begin)) return {};
-  if (replicas_.find_replica(PairId(begin.config().volume_id())) == nullptr)
+  const PairId id(begin.config().volume_id());
+  // The controller is asked only about a copy without a source.
+  if (get_volume_health(id) == VolumeHealth::kDegraded) volume_healths_.erase(id);
+  if (replicas_.find_replica(id) == nullptr)
     store_.request_cache_eviction(begin.config().size_bytes());
   if (!make_room_for_standby())
     return absl::ResourceExhaustedError("no unused space for a standby");
@@ -415,8 +486,8 @@ Status SpaceManager::allocate_candidate(const pb::ReplicaRecord& record,
   const PairId id(record.config().volume_id());
   const std::uint64_t size = record.config().size_bytes();
   if (const StoredReplica* stored = store_.find_replica(id);
-      begin.remirror().has_thin_bytes() && (stored == nullptr || !stored->is_reserved)) {
-    return allocate_thin_candidate(record, begin.remirror().thin_bytes());
+      begin.has_thin_bytes() && (stored == nullptr || !stored->is_reserved)) {
+    return allocate_thin_candidate(record, begin.thin_bytes());
   }
   if (store_.find_replica(id) == nullptr) {
     if (compute_unreserved_bytes() < size && is_evictable_copy(begin) && !has_credits_) {
@@ -444,18 +515,23 @@ Status SpaceManager::allocate_thin_candidate(const pb::ReplicaRecord& record,
     promotion_times_[id] = runtime_.get_time();
     row_bytes = store_.get_head_row_bytes(id);
   }
+  const std::uint64_t missing_bytes =
+      subtract_saturating(stored_bytes, is_new ? 0 : store_.get_stored_bytes(id));
+  const std::uint64_t data_bytes = std::min(row_bytes + missing_bytes, round_up(size, kChunkSize));
+  // A replica whose size fits may take the last bytes, as it could without credits.
+  const bool is_size_free = compute_unreserved_bytes() >= size;
+  // The first credit must not take the room of the next standby that is promoted.
   const std::uint64_t credit_bytes =
-      subtract_saturating(stored_bytes, is_new ? 0 : store_.get_stored_bytes(id)) +
-      get_credit_floor(size);
+      missing_bytes +
+      (compute_idle_bytes() >= missing_bytes + kExtraCreditDivisor * get_credit_floor(size)
+           ? get_credit_floor(size)
+           : 0);
   const std::uint64_t byte_count = std::min(row_bytes + credit_bytes, round_up(size, kChunkSize));
   const std::uint64_t held_bytes = is_new ? 0 : store_.find_replica(id)->get_committed_bytes();
-  // A replica whose size fits may take the last bytes, as it could without credits.
-  const bool has_room = compute_unreserved_bytes() >= size ||
-                        byte_count <= compute_credit_room(/*is_overcommitted=*/true);
-  if (!has_room || !make_physical_room(subtract_saturating(byte_count, held_bytes), id)) {
-    return make_error(StatusCode::kResourceExhausted,
-                      "no space for the {} bytes of the rows and the credit of volume {}",
-                      byte_count, format_volume_id(id));
+  if ((!is_size_free && data_bytes > compute_member_room()) ||
+      !make_physical_room(subtract_saturating(byte_count, held_bytes), id)) {
+    return make_error(StatusCode::kResourceExhausted, "no space for the {} bytes of volume {}",
+                      data_bytes, format_volume_id(id));
   }
   if (is_new) BULKHEAD_RETURN_IF_ERROR(create_unreserved_replica(record));
   Status status = store_.grow_replica(id, std::max(size, store_.find_replica(id)->size));
@@ -515,11 +591,16 @@ std::vector<PairId> SpaceManager::list_undersized_ids() const {
   return ids;
 }
 
-void SpaceManager::set_volume_available(PairId id, bool is_available) {
-  if (is_available) {
-    unavailable_ids_.erase(id);
+SpaceManager::VolumeHealth SpaceManager::get_volume_health(PairId id) const {
+  const auto found = volume_healths_.find(id);
+  return found == volume_healths_.end() ? VolumeHealth::kHealthy : found->second;
+}
+
+void SpaceManager::set_volume_health(PairId id, VolumeHealth health) {
+  if (health == VolumeHealth::kHealthy) {
+    volume_healths_.erase(id);
   } else if (replicas_.find_replica(id) != nullptr) {
-    unavailable_ids_.insert(id);
+    volume_healths_[id] = health;
   }
 }
 
@@ -539,13 +620,20 @@ void SpaceManager::resize_replica(Replica& replica, Eviction eviction) {
     return;
   }
 
-  while (!store_.grow_replica(replica.get_id(), size).ok()) {
+  const bool was_thin = store_.get_credit(replica.get_id()).has_value();
+  const bool becomes_thin = !is_provisioning_limited_ && !replica.is_reserved_standby();
+  while (!store_.grow_replica(replica.get_id(), size, becomes_thin).ok()) {
     if (!is_awaiting_space() &&
         evict_for_allocation(size - replica.get_stored().size, eviction, replica.get_id())) {
       continue;
     }
     if (replica.is_member()) undersized_ids_.insert(replica.get_id());
     return;
+  }
+  // The primary takes a member without a credit for one that can store any write.
+  if (!was_thin && store_.get_credit(replica.get_id()) &&
+      replica.get_pair_state() != PairState::kUnpaired) {
+    replicas_.unpair_replica(replica);
   }
   replicas_.notify_change(replica.get_id());
 }
@@ -556,6 +644,7 @@ void SpaceManager::schedule_allocations() {
 }
 
 void SpaceManager::retry_allocations() {
+  update_provisioning_limit();  // The pool's first step brings the other shards' figures.
   for (const PairId id : std::exchange(undersized_ids_, {})) {
     Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr || !replica->is_member()) continue;

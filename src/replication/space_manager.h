@@ -22,21 +22,22 @@ class SpaceManager {
   // What an allocation may evict. Each includes the earlier ones.
   enum class Eviction { kNone, kCaches, kStandbys, kAllCandidates };
 
+  // Of a copy's volume, by the controller's last hint. The copies of later ones are evicted later.
+  enum class VolumeHealth : std::uint8_t { kHealthy, kDegraded, kUnavailable };
+
   SpaceManager(Runtime& runtime, Store& store, ReplicaTable& replicas);
 
   // The space that cannot be freed by evicting cached copies and standbys.
   [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
   // The same, with the whole sizes of overcommitted replicas. It may exceed the capacity.
-  [[nodiscard]] std::uint64_t compute_reported_bytes() const {
-    return compute_reserved_bytes() + store_.get_overcommitted_bytes();
-  }
+  [[nodiscard]] std::uint64_t compute_reported_bytes() const;
   // The physical space that no eviction frees: the rows and credits of members and candidates.
   [[nodiscard]] std::uint64_t compute_committed_bytes() const {
     return store_.get_committed_bytes() - compute_evictable_physical_bytes();
   }
   // What no shard of the disk has reserved, in provisioned and in physical space.
   [[nodiscard]] std::uint64_t compute_unreserved_bytes() const;
-  // The part of the reserved space that holds no data, and that standbys may use meanwhile.
+  // Without credits: the reserved space that holds no data, and that standbys may use meanwhile.
   [[nodiscard]] std::uint64_t compute_unwritten_bytes() const;
   // Whether an allocation that has just failed may succeed soon; see Store::request_free_bytes().
   [[nodiscard]] bool is_awaiting_space() const { return store_.is_awaiting_space(); }
@@ -54,22 +55,32 @@ class SpaceManager {
   // From feature level 4, members give up the reservation of their size (docs/space.md).
   void enable_credits();
   [[nodiscard]] bool has_credits() const { return has_credits_; }
+  // Above 1, placement alone limits the provisioned space.
+  void set_overcommit_ratio(double ratio);
+  [[nodiscard]] double get_overcommit_ratio() const { return overcommit_ratio_; }
+  // Whether the disk is overcommitted, and members may take less than `percent` of its capacity.
+  [[nodiscard]] bool is_room_below(std::uint64_t percent) const {
+    return compute_room_shortage(percent) > 0;
+  }
   // For Store::create_replica().
   [[nodiscard]] std::uint64_t get_first_head_limit(std::uint64_t size) const;
   // Raises a member's credit as far as the disk allows, or lowers it if the request permits that.
   void adjust_credit(const Replica& replica, const pb::CreditRequest& request);
-  // The physical space that the credits of members may still take, on the whole disk.
-  [[nodiscard]] std::uint64_t compute_credit_room(bool is_overcommitted) const;
+  // The physical space that members may still take, on the whole disk.
+  [[nodiscard]] std::uint64_t compute_member_room() const;
   // What the disk lacks for the credit that it has just refused, or 0.
   [[nodiscard]] std::uint64_t get_lacking_credit_bytes() const;
+  // What purges should free: that, or what an overcommitted disk lacks for kLowRoomPercent.
+  [[nodiscard]] std::uint64_t compute_lacking_bytes() const;
 
   // The logged writes that a member's credit did not cover. That takes a disk that has lost
   // records.
   [[nodiscard]] std::uint64_t get_uncredited_write_count() const { return uncredited_write_count_; }
 
-  // Copies of unavailable volumes are evicted last.
-  void set_volume_available(PairId id, bool is_available);
-  [[nodiscard]] bool is_volume_available(PairId id) const { return !unavailable_ids_.contains(id); }
+  void set_volume_health(PairId id, VolumeHealth health);
+  [[nodiscard]] bool is_volume_available(PairId id) const {
+    return get_volume_health(id) != VolumeHealth::kUnavailable;
+  }
   [[nodiscard]] const absl::btree_set<PairId>& get_cached_ids() const { return cached_ids_; }
 
   // The config of a volume that names this node, but for which there was no space; or null.
@@ -91,6 +102,8 @@ class SpaceManager {
   Status allocate(std::uint64_t byte_count, Eviction eviction,
                   absl::FunctionRef<Status()> allocation);
   bool try_reserve_replica(PairId id, Eviction eviction);
+  // The store cannot pin the rows of a standby that has no reservation.
+  bool try_reserve_rows(PairId id);
   // Gives it the size that its config reserves. A member that does not fit is undersized.
   void resize_replica(Replica& replica, Eviction eviction);
   // Likewise, after the replica has adopted a config.
@@ -107,9 +120,15 @@ class SpaceManager {
   Status fit_candidate(Replica& candidate, const pb::BeginCopy& begin);
 
  private:
-  // The order of eviction: whether the volume is unavailable, and the kind of the copy.
-  using EvictionRank = std::pair<bool, Eviction>;
+  // The order of eviction.
+  using EvictionRank = std::pair<VolumeHealth, Eviction>;
 
+  [[nodiscard]] VolumeHealth get_volume_health(PairId id) const;
+  [[nodiscard]] std::uint64_t compute_credit_room(bool is_overcommitted) const;
+  [[nodiscard]] std::uint64_t compute_room_shortage(std::uint64_t percent) const;
+  // The shard's physical space that is neither committed nor stored by a standby.
+  [[nodiscard]] std::uint64_t compute_idle_bytes() const;
+  void update_provisioning_limit();
   Status create_unreserved_replica(const pb::ReplicaRecord& record);
   Status allocate_thin_candidate(const pb::ReplicaRecord& record, std::uint64_t stored_bytes);
   [[nodiscard]] std::uint64_t compute_evictable_physical_bytes() const;
@@ -143,12 +162,14 @@ class SpaceManager {
   std::map<PairId, pb::VolumeConfig> missing_replicas_;
   absl::btree_set<PairId> undersized_ids_;
   absl::btree_set<PairId> cached_ids_;
-  absl::btree_set<PairId> standby_ids_;      // The evictable ones.
-  absl::btree_set<PairId> unavailable_ids_;  // Of replicas that are not members.
+  absl::btree_set<PairId> standby_ids_;                       // The evictable ones.
+  absl::flat_hash_map<PairId, VolumeHealth> volume_healths_;  // Of replicas that are not members.
   // When each of those standbys last asked the pool for its reservation.
   absl::flat_hash_map<PairId, Time> promotion_times_;
   absl::btree_set<PairId> overcommitted_ids_;
   bool has_credits_ = false;
+  double overcommit_ratio_ = 1;
+  bool is_provisioning_limited_ = true;
   std::uint64_t uncredited_write_count_ = 0;
   std::uint64_t lacking_credit_bytes_ = 0;
   Time credit_refused_at_ = Time::min();

@@ -275,10 +275,14 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
   if (is_new_level) state_.set_feature_level(update.feature_level());
   const bool has_new_hints = update_hints(update);
   if (remember_tombstones(update.configs()) || has_new_hints || is_new_level) save_state();
+  using enum SpaceManager::VolumeHealth;
+  SpaceManager& space = replicas_.get_space();
   for (const pb::VolumeConfig& config : update.configs())
-    replicas_.get_space().set_volume_available(PairId(config.volume_id()), true);
+    space.set_volume_health(PairId(config.volume_id()), kHealthy);
+  for (const PairId id : convert_integers<PairId>(update.degraded_volume_ids()))
+    space.set_volume_health(id, kDegraded);
   for (const PairId id : convert_integers<PairId>(update.unavailable_volume_ids()))
-    replicas_.get_space().set_volume_available(id, false);
+    space.set_volume_health(id, kUnavailable);
   for (const pb::VolumeConfig& config : update.configs()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
   }

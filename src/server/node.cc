@@ -369,6 +369,7 @@ void Node::fill_report(pb::NodeReport& report) {
 }
 
 void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
+  replicas_.get_space().set_overcommit_ratio(grants.overcommit_ratio());
   copies_.apply_grants(grants, expires_at);
   rejoin_allowance_.apply_grants(grants, expires_at);
   relays_.apply_grants(grants);

@@ -118,11 +118,14 @@ void PlacementSession::send_report(std::uint64_t number) {
   pb::NodeToPlacement message;
   pb::NodeReport& report = *message.mutable_report();
   report.set_number(number);
-  report.set_provisioned_bytes(replicas_.get_space().compute_reported_bytes());
-  if (replicas_.get_space().has_credits())
-    report.set_thin_room_bytes(
-        replicas_.get_space().compute_credit_room(/*is_overcommitted=*/true));
-  report.set_unwritten_bytes(replicas_.get_space().compute_unwritten_bytes());
+  const SpaceManager& space = replicas_.get_space();
+  report.set_provisioned_bytes(space.compute_reported_bytes());
+  report.set_committed_bytes(space.compute_committed_bytes());
+  if (space.has_credits()) {
+    report.set_thin_room_bytes(space.compute_member_room());
+  } else {
+    report.set_unwritten_bytes(space.compute_unwritten_bytes());
+  }
   for (const auto& [id, size] : std::exchange(grown_sizes_, {})) {
     report.add_grown_volume_ids(id);
     report.add_grown_size_bytes(size);
@@ -173,6 +176,9 @@ void PlacementSession::describe_inventory(const Replica& replica, PairEntries& e
     copy.set_size_bytes(replica.get_stored().size);
     copy.set_stored_bytes(store_.get_stored_bytes(id));
     copy.set_content(classify_kept_copy(replica));
+    copy.set_awaits_only_audits(
+        copy.content() == pb::KeptCopyReport::BLOCKS &&
+        awaits_only_audits(replica.collect_disposal_facts(DisposalFacts::Cause::kRelease)));
   }
   if (replicas_.get_trust().has_no_known_loss(replica)) entries.replica = describe_replica(replica);
   if (replica.is_cached()) {

@@ -215,6 +215,7 @@ struct DiskSpace {
   std::uint64_t other_granted_bytes = 0;    // Free, and kept for a request.
   std::uint64_t other_committed_bytes = 0;  // Physical space that no eviction frees.
   std::uint64_t other_overcommitted_bytes = 0;
+  bool has_snapshots = false;  // On any shard. An origin or a retained image counts as one.
 };
 
 // What one attempt of a volume's operation needs on one shard.
@@ -315,6 +316,8 @@ class Store {
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     return get_capacity() - get_provisioned_bytes() - get_pinned_bytes();
   }
+  // Without the limit, only the physical space bounds an allocation. It is not stored.
+  virtual void set_provisioning_limited(bool is_limited) = 0;
   // The sum of Reservation::get_overcommitted_bytes().
   [[nodiscard]] virtual std::uint64_t get_overcommitted_bytes() const = 0;
   // The physical space in use: the pinned bytes, and each Reservation::get_committed_bytes().
@@ -355,7 +358,11 @@ class Store {
   Status create_replica(PairId id, std::uint64_t size, std::string metadata) {
     return create_replica(id, size, std::move(metadata), /*head_limit=*/0);
   }
-  virtual Status grow_replica(PairId id, std::uint64_t size) = 0;
+  // With `becomes_thin`, a replica that has reserved its whole size keeps only that reservation.
+  virtual Status grow_replica(PairId id, std::uint64_t size, bool becomes_thin) = 0;
+  Status grow_replica(PairId id, std::uint64_t size) {
+    return grow_replica(id, size, /*becomes_thin=*/false);
+  }
   // An unreserved replica lies in space that others have provisioned but not written. It can have
   // no snapshots (kFailedPrecondition), except that one with snapshots and a head that is never
   // written can give up its reservation. That one is not evicted. Reserving its size again fails
@@ -370,9 +377,13 @@ class Store {
   // kChunkSize times the number of chunks in which the head has a row. Constant time.
   [[nodiscard]] virtual std::uint64_t get_head_row_bytes(PairId id) const = 0;
   // Calls `function(chunk_index)` for the chunks of `range` in which the head has a row, so that a
-  // write needs no credit. Only a revert or a copy takes a row away.
+  // write needs no credit. Only a revert, a copy or free_trimmed_rows() takes a row away.
   virtual void visit_head_rows(PairId id, ByteRange range,
                                absl::FunctionRef<void(std::uint64_t)> function) const = 0;
+  // Frees the head's rows in `range` that have no data, hide none, and have a version of at most
+  // `max_version`, which must be committed. They join the credit, and oldest_listable_sequence
+  // rises to their highest version.
+  virtual void free_trimmed_rows(PairId id, ByteRange range, Sequence max_version) = 0;
   // An upper bound on the physical space that a write, trim or install of `range` takes beyond the
   // credit and compute_newly_pinned_bytes(). The reservation then grows by itself.
   [[nodiscard]] virtual std::uint64_t compute_uncredited_bytes(PairId id, ByteRange range,

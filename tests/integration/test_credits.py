@@ -1,18 +1,13 @@
 """Members that hold only their rows and a credit, and standbys that are promoted beyond a disk's
 provisioned capacity."""
 
-import nbd
-
 from harness import KIB, MIB, connect_nbd, generate_data, wait_until, write_range
 from harness.metrics import read_metrics
 from harness.nbd_client import poll_command, read_range
 from harness.placement import limit_placement
+from harness.space import start_write, write_until_waiting
 
 BLOCK = generate_data(4 * KIB, 99)
-
-
-def start_write(handle, data, offset):
-    return handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset)
 
 
 def sum_server_metric(cluster, name, servers):
@@ -80,16 +75,7 @@ def test_full_overcommitted_disk_delays_only_new_chunks_and_loses_nothing(start_
     write_range(handles["neighbor"], data)
     write_range(handles["large"], data[:48 * MIB])
     handle = handles["promoted"]
-    offset = 8 * MIB
-    while True:
-        cookie = start_write(handle, data[offset:offset + MIB], offset)
-        is_done = wait_until(
-            lambda: (poll_command(handle, cookie, 0.2) and "done")
-            or (cluster.get_volume("promoted")["is_waiting_for_disk_space"] and "waiting"),
-            "the write completes or names its wait") == "done"
-        if not is_done:
-            break
-        offset += MIB
+    offset, cookie = write_until_waiting(cluster, "promoted", handle, data[:48 * MIB], 8 * MIB)
     assert offset < 16 * MIB
     assert "waits for disk space" in cluster.cli.run_text("volume", "explain", "promoted")
     assert sum_server_metric(cluster, "pairs_waiting_for_space", ["a-server-2", "a-server-3"]) == 1
@@ -106,3 +92,46 @@ def test_full_overcommitted_disk_delays_only_new_chunks_and_loses_nothing(start_
     write_range(handle, data[offset:48 * MIB], offset, timeout_seconds=120)
     for name, size in (("promoted", 48 * MIB), ("neighbor", 64 * MIB), ("large", 48 * MIB)):
         assert read_range(handles[name], size) == overwrite + data[len(overwrite):size]
+
+
+def test_nothing_is_lost_when_tenants_fill_every_volume_while_a_domain_is_down(start_cluster):
+    cluster = start_cluster(servers_per_zone=3, server_capacity="64MiB", domains=3, shards=2,
+                            metrics=True)
+    cluster.cli.run("recovery", "configure", "--zone", "a", "--standby-threshold", "1MiB")
+    size = 14 * MIB
+    contents = {f"volume-{index}": generate_data(size, index) for index in range(6)}
+    handles = {}
+    for name, data in contents.items():
+        cluster.create_volume(name, size)
+        handles[name] = connect_nbd(cluster.attach_volume(name))
+        write_range(handles[name], data[:6 * MIB])
+        handles[name].trim(2 * MIB, 4 * MIB)
+    wait_for_standbys(cluster, contents, len(contents) * 4 * MIB)
+    survivors = ["a-server-2", "a-server-3"]
+
+    cluster.kill_processes("a-server-1")
+    for name, data in contents.items():
+        write_range(handles[name], data[:MIB])
+    writes = {name: write_until_waiting(cluster, name, handles[name], data, 4 * MIB)
+              for name, data in contents.items()}
+    waiting_names = [name for name, (_, cookie) in writes.items() if cookie is not None]
+    assert waiting_names
+    assert "waits for disk space" in cluster.cli.run_text("volume", "explain", waiting_names[-1])
+    assert sum_server_metric(cluster, "committed_bytes", survivors) >= 2 * 60 * MIB
+
+    cluster.kill_processes(*survivors)
+    cluster.start_processes(*survivors)
+    for name, data in contents.items():
+        handle = connect_nbd(cluster.attach_volume(name))
+        assert read_range(handle, writes[name][0]) == data[:writes[name][0]]
+        write_range(handle, BLOCK)
+        volume = cluster.get_volume(name)
+        assert sorted([volume["primary"], volume["mirror"]]) == survivors
+
+    cluster.start_processes("a-server-1")
+    for name, (offset, cookie) in writes.items():
+        if cookie is not None:
+            assert poll_command(handles[name], cookie, 180), f"{name} is blocked"
+            write_range(handles[name], contents[name][offset + MIB:], offset + MIB, 180)
+    for name, data in contents.items():
+        assert read_range(handles[name], size) == BLOCK + data[len(BLOCK):]

@@ -29,6 +29,8 @@ add_unit_bug_test(skip_startup_check server
 add_unit_bug_test(trust_damaged_log server
                   UnverifiedReplicaTest.NeitherServesNorIsCopiedUntilItsPeerReturns)
 add_unit_bug_test(free_short_trim server CreditTest.ShortTrimIsDebitedAndLongTrimIsNot)
+add_unit_bug_test(keep_reclaimed_rows server
+                  EitherMember/FullDiskCreditTest.TrimmedRowsAreFreedForOtherChunks/1)
 add_unit_bug_test(debit_by_primary_rows server
                   CreditTest.NewMirrorWithoutTheRowsOfTrimmedChunksIsDebitedForThem)
 add_unit_bug_test(forget_later_debits replication

@@ -202,6 +202,8 @@ std::size_t NodeChannel::add_config(VolumeId id, pb::ConfigUpdate& update) {
     }
   } else if (!record->is_deleted() && is_volume_unavailable(zone_, *record)) {
     update.add_unavailable_volume_ids(id);
+  } else if (!record->is_deleted() && !are_members_healthy(zone_, *record)) {
+    update.add_degraded_volume_ids(id);
   }
   return size;
 }

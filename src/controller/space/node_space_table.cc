@@ -1,5 +1,7 @@
 #include "controller/space/node_space_table.h"
 
+#include "protocol/credit_limits.h"
+
 namespace bulkhead {
 namespace {
 
@@ -63,7 +65,9 @@ NodeSpaceTable::NodeSpace NodeSpaceTable::get_node_space(NodeId node_id) const {
           .extra_purgeable_bytes =
               node.soft_deleted_bytes + static_cast<std::int64_t>(report.shared_purgeable_bytes()),
           .shared_purgeable_bytes = report.shared_purgeable_bytes(),
-          .lacking_bytes = report.lacking_bytes()};
+          .lacking_bytes = report.lacking_bytes(),
+          .committed_bytes = report.committed_bytes(),
+          .overcommit_ratio = to_overcommit_ratio(report.overcommit_ratio())};
 }
 
 std::vector<VolumeId> NodeSpaceTable::list_blocked_fetches(NodeId node_id) const {

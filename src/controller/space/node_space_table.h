@@ -20,7 +20,9 @@ class NodeSpaceTable {
     // What purging all of its soft-deleted members would free beyond their sizes.
     std::int64_t extra_purgeable_bytes = 0;
     std::uint64_t shared_purgeable_bytes = 0;  // The part of that which no single purge frees.
-    std::uint64_t lacking_bytes = 0;           // For a waiting write.
+    std::uint64_t lacking_bytes = 0;           // For a waiting write, or for a disk that is low.
+    std::uint64_t committed_bytes = 0;
+    double overcommit_ratio = 1;
   };
 
   explicit NodeSpaceTable(const VolumeTable& volumes) : volumes_(volumes) {}

@@ -45,7 +45,7 @@ void PurgeSelector::add_disk(const NodeState& node, bool takes_replicas) {
     disk.shared_bytes += space.shared_purgeable_bytes;
   }
   disk.purgeable_bytes = std::max<std::int64_t>(purgeable_bytes, 0);
-  const std::uint64_t capacity = disk.node_ids.size() * description.capacity_bytes();
+  const std::uint64_t capacity = compute_disk_limit(*zone_, node);
   disk.capacity_bytes = capacity;
   if (takes_replicas) capacity_bytes_ += capacity;
   set_free_bytes(disk, capacity - std::min(capacity, reserved_bytes));

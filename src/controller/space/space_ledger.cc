@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/units.h"
+#include "protocol/credit_limits.h"
 
 namespace bulkhead {
 
@@ -11,6 +12,13 @@ std::vector<NodeId> list_pool_ids(NodeId id, const pb::NodeDescription& descript
     if (NodeId(other_id) != id) pool_ids.emplace_back(other_id);
   }
   return pool_ids;
+}
+
+std::uint64_t compute_disk_limit(const ZoneState& zone, const NodeState& node) {
+  const pb::NodeDescription& description = node.record.description();
+  return get_provisioning_limit(
+      list_pool_ids(node.get_id(), description).size() * description.capacity_bytes(),
+      zone.snapshot_usages.get_node_spaces().get_node_space(node.get_id()).overcommit_ratio);
 }
 
 Result<SpaceLedger::Reservation> SpaceLedger::reserve(std::array<NodeId, 2> node_ids,
@@ -24,7 +32,8 @@ Result<SpaceLedger::Reservation> SpaceLedger::reserve(std::array<NodeId, 2> node
     const pb::NodeDescription& description =
         node != nullptr ? node->record.description() : pb::NodeDescription::default_instance();
     const std::vector<NodeId> pool_ids = list_pool_ids(id, description);
-    const std::uint64_t capacity = pool_ids.size() * description.capacity_bytes();
+    const std::uint64_t capacity =
+        get_provisioning_limit(pool_ids.size() * description.capacity_bytes(), overcommit_ratio_);
     std::uint64_t used_bytes = 0;
     for (const NodeId pool_id : pool_ids) {
       used_bytes +=

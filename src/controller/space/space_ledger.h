@@ -11,7 +11,10 @@ namespace bulkhead {
 // The nodes that share the capacity of one disk with the node, which comes first.
 std::vector<NodeId> list_pool_ids(NodeId id, const pb::NodeDescription& description);
 
-// Keeps the volumes of each node within its capacity. Placement's reservations end with its term,
+// What may be provisioned of the node's disk, by the ratio that the node has reported.
+std::uint64_t compute_disk_limit(const ZoneState& zone, const NodeState& node);
+
+// Keeps the volumes of each node within its limit. Placement's reservations end with its term,
 // and a node reports late; the records do neither, and only this leader changes them.
 class SpaceLedger {
  public:
@@ -26,6 +29,8 @@ class SpaceLedger {
   // counts in the nodes' usage.
   Result<Reservation> reserve(std::array<NodeId, 2> node_ids, std::uint64_t previous_size_bytes,
                               std::uint64_t size_bytes);
+  // From placement's answer, which precedes the nodes' reports.
+  void set_overcommit_ratio(double ratio) { overcommit_ratio_ = ratio; }
   void release(const Reservation& reservation);
   [[nodiscard]] const std::map<NodeId, std::uint64_t>& get_reserved_bytes() const {
     return reserved_bytes_;
@@ -33,6 +38,7 @@ class SpaceLedger {
 
  private:
   const ZoneState& zone_;
+  double overcommit_ratio_ = 1;
   std::map<NodeId, std::uint64_t> reserved_bytes_;
 };
 

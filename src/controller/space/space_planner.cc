@@ -2,6 +2,7 @@
 
 #include "controller/state/completion_counter.h"
 #include "placement/timing.h"
+#include "protocol/credit_limits.h"
 #include "protocol/recovery_reserve.h"
 #include "protocol/segment_layout.h"
 #include "protocol/volume_operation.h"
@@ -427,10 +428,13 @@ void SpacePlanner::place_pair(const pb::VolumeRecord& volume, Growth growth, Dur
 void SpacePlanner::call_placement(
     pb::PlacementRequest request, Duration timeout,
     absl::AnyInvocable<void(const Result<pb::PlacementReply>&)> on_done) {
-  placement_.call(std::move(request), timeout,
-                  [on_done = std::move(on_done)](const Result<pb::PlacementReply>& reply) mutable {
-                    on_done(reply.ok() ? reply : explain_placement_error(reply.status()));
-                  });
+  placement_.call(
+      std::move(request), timeout,
+      [this, on_done = std::move(on_done)](const Result<pb::PlacementReply>& reply) mutable {
+        if (reply.ok())
+          ledger_.set_overcommit_ratio(to_overcommit_ratio(reply->overcommit_ratio()));
+        on_done(reply.ok() ? reply : explain_placement_error(reply.status()));
+      });
 }
 
 bool SpacePlanner::is_sufficient(const Plan& plan, const pb::VolumeRecord& volume) const {

@@ -317,8 +317,7 @@ bool VolumePurger::has_absent_target(const pb::VolumeRecord& pair, std::uint64_t
     std::uint64_t needed_bytes = size_bytes;
     for (const NodeId pool_id : pool_ids)
       needed_bytes += zone_.volumes.get_node_usage(pool_id).allocated_bytes;
-    if (is_member(pair, id) || needed_bytes <= pool_ids.size() * description.capacity_bytes())
-      return true;
+    if (is_member(pair, id) || needed_bytes <= compute_disk_limit(zone_, node)) return true;
   }
   return false;
 }

@@ -9,6 +9,7 @@
 #include "controller/volumes/segment_rules.h"
 #include "controller/volumes/volume_policy.h"
 #include "controller/volumes/volume_rules.h"
+#include "protocol/credit_limits.h"
 #include "protocol/volume_operation.h"
 #include "protocol/wait_cause.h"
 
@@ -229,18 +230,22 @@ pb::VolumeConfig summarize_config(const pb::VolumeConfig& config) {
 }
 
 // A report is older than the records, so just after a cutover it counts the new member a second
-// time. It therefore fills at most what the records leave of the server's capacity.
-void add_unrecorded_bytes(const ZoneState& zone, pb::ZoneStatus& status) {
+// time. It therefore fills at most what the records leave of the server's limit.
+void add_reported_space(const ZoneState& zone, pb::ZoneStatus& status) {
   std::map<std::string, std::int64_t> free_bytes_by_server;
-  for (const pb::NodeStatus& entry : status.nodes()) {
-    free_bytes_by_server[entry.description().member().server_name()] +=
-        static_cast<std::int64_t>(entry.description().capacity_bytes() - entry.provisioned_bytes());
+  const NodeSpaceTable& spaces = zone.snapshot_usages.get_node_spaces();
+  for (pb::NodeStatus& entry : *status.mutable_nodes()) {
+    const auto space = spaces.get_node_space(NodeId(entry.description().member().node_id()));
+    entry.set_stored_bytes(space.committed_bytes);
+    free_bytes_by_server[entry.description().member().server_name()] += static_cast<std::int64_t>(
+        get_provisioning_limit(entry.description().capacity_bytes(), space.overcommit_ratio) -
+        entry.provisioned_bytes());
   }
   for (pb::NodeStatus& entry : *status.mutable_nodes()) {
     const NodeId id(entry.description().member().node_id());
     std::int64_t& free_bytes = free_bytes_by_server[entry.description().member().server_name()];
     if (free_bytes <= 0 || !zone.nodes.find(id)->is_up()) continue;
-    const auto space = zone.snapshot_usages.get_node_spaces().get_node_space(id);
+    const auto space = spaces.get_node_space(id);
     const std::uint64_t added_bytes =
         std::min<std::uint64_t>(space.unrecorded_bytes.value_or(0), free_bytes);
     free_bytes -= static_cast<std::int64_t>(added_bytes);
@@ -416,7 +421,7 @@ pb::ZoneStatus describe_zone(const ZoneState& zone) {
     entry.set_retention_reason(
         explain_retention(zone, node, status.unavailable_count(), snapshots));
   }
-  add_unrecorded_bytes(zone, status);
+  add_reported_space(zone, status);
   if (zone.default_layout.segment_size_bytes() != 0)
     *status.mutable_default_layout() = zone.default_layout;
   merge_replaced_nodes(std::move(replaced_nodes), status);

@@ -250,6 +250,10 @@ Status Catalog::validate_record(const Record& record) const {
                         stored.size, record.range.length);
     case RecordType::kCommit:
       return validate_sequence(stored, record.sequence, record.sequence <= stored.last_sequence);
+    case RecordType::kFreeTrimmedRows:
+      BULKHEAD_RETURN_IF_ERROR(validate_range(stored, record.range));
+      return validate_sequence(stored, record.sequence,
+                               record.sequence <= stored.committed_sequence);
     case RecordType::kCreateSnapshot:
       BULKHEAD_RETURN_IF_ERROR(validate_next_sequence(stored, record.sequence));
       return validate_new_snapshot(record.pair_id, make_snapshot(stored, record));
@@ -455,6 +459,12 @@ void Catalog::apply_record(Record record) {
       return lineages_.delete_image(get_image({record.pair_id, record.snapshot_id}));
     case RecordType::kMarkBadBlocks:
       return mark_bad_blocks(replica, record);
+    case RecordType::kFreeTrimmedRows:
+      return lineages_.change_lineage(*replica.lineage, [&] {
+        stored.oldest_listable_sequence = std::max(
+            stored.oldest_listable_sequence,
+            replica.lineage->free_trimmed_rows(find_chunks(record.range), record.sequence));
+      });
     default:
       lineages_.change_lineage(*replica.lineage, [&] { apply_image_record(replica, record); });
       return cover_head_rows(record.pair_id, replica);

@@ -60,11 +60,14 @@ class Catalog {
     return capacity_ - get_committed_bytes();
   }
   void set_provisioned_capacity(std::uint64_t capacity) { provisioned_capacity_ = capacity; }
+  void set_provisioning_limited(bool is_limited) { is_provisioning_limited_ = is_limited; }
   [[nodiscard]] std::uint64_t get_provisioned_and_pinned_bytes() const {
     return provisioned_bytes_ + lineages_.get_pinned_bytes();
   }
   [[nodiscard]] std::uint64_t get_unprovisioned_bytes() const {
-    return subtract_saturating(provisioned_capacity_, get_provisioned_and_pinned_bytes());
+    return is_provisioning_limited_
+               ? subtract_saturating(provisioned_capacity_, get_provisioned_and_pinned_bytes())
+               : UINT64_MAX;
   }
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     return std::min(get_physical_free_bytes(), get_unprovisioned_bytes());
@@ -111,6 +114,7 @@ class Catalog {
   Geometry geometry_;
   std::uint64_t capacity_;
   std::uint64_t provisioned_capacity_;
+  bool is_provisioning_limited_ = true;
   ChunkTable& table_;
   std::map<PairId, CatalogEntry> replicas_;
   LineageTable lineages_;

@@ -354,6 +354,27 @@ void Lineage::free_chunk(ImageSlot slot, std::uint32_t chunk_index, Sequence ver
   --images_.at(slot).counts.row_chunk_count;
 }
 
+Sequence Lineage::free_trimmed_rows(ChunkRange chunks, Sequence max_version) {
+  std::vector<std::uint32_t> chunk_indexes;
+  visit_head_rows(chunks, [&](std::uint64_t index) { chunk_indexes.push_back(index); });
+  Sequence highest_version;
+  for (const std::uint32_t chunk_index : chunk_indexes) {
+    const TopRow top = find_top_row(kHeadSlot, chunk_index);
+    const Sequence version = table_.get_row(*top.index).version;
+    if (top.has_data || !top.is_exclusive || version > max_version ||
+        list_chunk_rows(chunk_index).size() > 1 ||
+        (origin_.lineage != nullptr &&
+         origin_.lineage->find_top_row(origin_.slot, chunk_index).index)) {
+      continue;
+    }
+    highest_version = std::max(highest_version, version);
+    watched_chunks.erase(chunk_index);
+    free_row(chunk_index, *top.index);
+    --images_.at(kHeadSlot).counts.row_chunk_count;
+  }
+  return highest_version;
+}
+
 void Lineage::repair_blocks(ImageSlot slot, const BlockUpdate& update) {
   std::uint64_t rest = update.get_mask();
   visit_rows(slot, update.chunk_index, [&](Lineage& lineage, RowIndex index) {

@@ -191,6 +191,8 @@ class Lineage {
   void store_blocks(ImageSlot slot, const BlockUpdate& update, Sequence version);
   void store_zeros(ByteRange range, std::uint64_t head_size, Sequence version);
   void free_chunk(ImageSlot slot, std::uint32_t chunk_index, Sequence version);
+  // See Store::free_trimmed_rows(). Returns the highest version of the rows that it has freed.
+  Sequence free_trimmed_rows(ChunkRange chunks, Sequence max_version);
   // Replaces blocks in the rows that hold them, and so for all images that share them.
   void repair_blocks(ImageSlot slot, const BlockUpdate& update);
 

@@ -46,8 +46,9 @@ enum class RecordType : std::uint8_t {
   kCollectRows = 27,
   kFoldUp = 28,  // The first fold of the chunk. The blocks include those that it moves.
   kFoldDown = 29,
-  kRetainImage = 30,  // Its fields are those of kCloneReplica.
-  kLast = kRetainImage,
+  kRetainImage = 30,      // Its fields are those of kCloneReplica.
+  kFreeTrimmedRows = 31,  // `sequence` is the highest version to free.
+  kLast = kFreeTrimmedRows,
 };
 
 // The encoded size of a record without blocks, besides its metadata.

@@ -118,7 +118,13 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     return pool_member_ ? pool_member_->publish_demand(id, demand) : 0;
   }
   [[nodiscard]] DiskSpace get_disk_space() const override {
-    return pool_member_ ? pool_member_->get_disk_space() : DiskSpace{get_nominal_capacity()};
+    DiskSpace disk =
+        pool_member_ ? pool_member_->get_disk_space() : DiskSpace{get_nominal_capacity()};
+    disk.has_snapshots |= catalog_.get_lineages().get_snapshot_count() > 0;
+    return disk;
+  }
+  void set_provisioning_limited(bool is_limited) override {
+    catalog_.set_provisioning_limited(is_limited);
   }
   void set_pool_handlers(PoolHandlers handlers) override {
     if (pool_member_) pool_member_->set_handlers(std::move(handlers));
@@ -194,8 +200,12 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
                                 .metadata = std::move(metadata)});
   }
 
-  Status grow_replica(PairId id, std::uint64_t size) override {
+  Status grow_replica(PairId id, std::uint64_t size, bool becomes_thin) override {
     Reservation next = catalog_.get_replica(id).stored;
+    if (becomes_thin && next.is_reserved && next.head_limit == 0 &&
+        next.get_committed_bytes() < size) {
+      next.head_limit = next.get_committed_bytes();
+    }
     next.size = size;
     return try_submit_reservation(id, next);
   }
@@ -232,6 +242,13 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   void visit_head_rows(PairId id, ByteRange range,
                        absl::FunctionRef<void(std::uint64_t)> function) const override {
     catalog_.get_replica(id).lineage->visit_head_rows(find_chunks(range), function);
+  }
+
+  void free_trimmed_rows(PairId id, ByteRange range, Sequence max_version) override {
+    submit_record({.type = RecordType::kFreeTrimmedRows,
+                   .pair_id = id,
+                   .range = range,
+                   .sequence = max_version});
   }
 
   [[nodiscard]] std::uint64_t compute_uncredited_bytes(PairId id, ByteRange range,

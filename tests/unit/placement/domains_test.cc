@@ -1,5 +1,6 @@
 #include <set>
 
+#include "common/check.h"
 #include "placement/stall_forecast.h"
 #include "tests/unit/placement/zone_fixture.h"
 
@@ -311,6 +312,58 @@ TEST_F(DomainsTest, ForecastOfADomainTellsWhetherTheStandbysCanBePromoted) {
     EXPECT_EQ(wait_until_healthy(seconds(30)), written_percentage == 50);
     EXPECT_EQ(forecast.no_target_count() == 0, written_percentage == 50);
   }
+}
+
+class OvercommitmentTest : public DomainsTest {
+ protected:
+  // Provisions 92% of the zone, and loses a domain.
+  region::FluidZone& lose_domain(std::uint64_t written_percentage) {
+    options_.is_thin = true;
+    options_.server_capacity = 16 * kGiB;
+    options_.settings.standby_threshold_bytes = 1;
+    auto& zone = create_zone();
+    while (zone.get_scheduler().get_zone().has_room(0, 0.08)) {
+      BULKHEAD_CHECK(zone.create_volume({.size_bytes = 64 * kMiB,
+                                         .writes_per_second = 10,
+                                         .stored_bytes = 64 * kMiB * written_percentage / 100})
+                         .ok());
+    }
+    zone.run_for(seconds(100));
+    set_domain_up("domain-0", false);
+    return zone;
+  }
+  [[nodiscard]] std::ptrdiff_t count_moves() const {
+    return std::ranges::count(get_status().entries(), "overcommit", &pb::RecoveryEntry::purpose);
+  }
+};
+
+TEST_F(OvercommitmentTest, NeedlessMovesEndWhileRecoveryIsPaused) {
+  auto& zone = lose_domain(50);
+  ASSERT_TRUE(wait_until_healthy(seconds(30)));
+  set_domain_up("domain-0", true);
+  ASSERT_TRUE(zone.run_until([&] { return count_moves() > 0; }, seconds(60)));
+  options_.settings.is_paused = true;
+  apply_settings();
+  zone.run_for(seconds(10));
+  ASSERT_GT(count_moves(), 0);
+  options_.settings.overcommit_ratio = 2;
+  apply_settings();
+  zone.run_for(seconds(10));
+  EXPECT_EQ(count_moves(), 0);
+}
+
+TEST_F(OvercommitmentTest, NewVolumesLeaveTheSpaceOfTheReturningMembers) {
+  auto& zone = lose_domain(50);
+  ASSERT_TRUE(wait_until_healthy(seconds(30)));
+  options_.settings.is_paused = true;
+  apply_settings();
+  set_domain_up("domain-0", true);
+  zone.run_for(seconds(30));
+  const ZoneMap& map = zone.get_scheduler().get_zone();
+  ASSERT_GT(map.get_free_bytes(), map.get_capacity() / 5);
+  for (int count = 0; count < 1000 && zone.create_volume({.size_bytes = 64 * kMiB}).ok(); ++count) {
+  }
+  EXPECT_GE(map.get_free_bytes(), map.get_overcommitted_bytes());
 }
 
 TEST_F(DomainsTest, ForecastOfADomainCountsThePairsInsideIt) {

@@ -247,7 +247,7 @@ TEST_F(MovesTest, GatheringAndSnapshotSpaceDoNotUndoEachOther) {
 
 TEST(SnapshotRoomTest, MarginIsAPartOfTheWholeDisk) {
   Node node;
-  node.space.set_capacity(16 * kGiB);
+  node.space.set_capacity(16 * kGiB, /*overcommit_ratio=*/1);
   node.space.set_pool(/*node_count=*/4, 16 * kGiB, 16 * kGiB);
   EXPECT_TRUE(node.keeps_snapshot_room(PairId(1), 44 * kGiB));
   EXPECT_FALSE(node.keeps_snapshot_room(PairId(1), 46 * kGiB));

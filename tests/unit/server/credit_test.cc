@@ -246,11 +246,139 @@ TEST_F(ThinPromotionTest, StandbyBecomesAMemberAndIsProvisionedOnceThereIsRoom) 
   EXPECT_EQ(get_store(2).get_provisioned_bytes(), kThinSize);
 }
 
-TEST_F(ThinPromotionTest, IsRefusedWithoutRoomForTheRowsAndACredit) {
-  Store& store = get_store(2);
-  ASSERT_TRUE(store.set_credit(kFillerId, 4 * kThinSize - 26 * kMiB, false).ok());
+TEST_F(ThinPromotionTest, NeedsNoRoomBeyondTheRowsOfTheStandby) {
+  ASSERT_TRUE(get_store(2).set_credit(kFillerId, 4 * kThinSize - 25 * kMiB, false).ok());
+  promote_copy(/*may_overcommit=*/true);
+  ASSERT_TRUE(find_replica(2) != nullptr && find_replica(2)->is_paired());
+  write_chunks(0, 100, 'b');
+  expect_no_uncredited_write(2);
+}
+
+TEST_F(ThinPromotionTest, IsRefusedWithoutRoomForTheRows) {
+  ASSERT_TRUE(
+      get_store(2).set_credit(kFillerId, 4 * kThinSize - 25 * kMiB + kChunkSize, false).ok());
   promote_copy(/*may_overcommit=*/true);
   EXPECT_FALSE(find_replica(2) != nullptr && find_replica(2)->is_member());
+}
+
+TEST_F(ThinPromotionTest, ImageOnAStandbyReservesOnlyItsRows) {
+  ASSERT_TRUE(get_store(2).set_credit(kFillerId, kMiB, /*is_overcommitted=*/true).ok());
+  ReplicaTable& replicas = get_node(2).get_replicas();
+  ASSERT_TRUE(replicas.get_images().retain_block(*find_replica(2), 0).ok());
+  EXPECT_EQ(get_store(2).find_replica(kVolumeId)->get_committed_bytes(), 100 * kChunkSize);
+}
+
+TEST_F(CreditTest, StandbyOfADegradedVolumeIsEvictedLast) {
+  write_chunks(0, 8, 'a');
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(5s);
+  ReplicaTable& replicas = get_node(2).get_replicas();
+  pb::BeginCopy begin;
+  *begin.mutable_config() = config;
+  begin.mutable_config()->set_volume_id(kFillerId);
+  begin.set_is_standby(true);
+  ASSERT_TRUE(replicas.prepare_candidate(NodeId(config.primary().node_id()), begin).ok());
+  replicas.cache_candidate(kVolumeId);
+  ASSERT_TRUE(find_replica(2)->is_cached());
+  replicas.get_space().set_volume_health(kVolumeId, SpaceManager::VolumeHealth::kDegraded);
+  EXPECT_TRUE(replicas.get_space().make_room(get_store(2).get_free_bytes() + kChunkSize));
+  EXPECT_NE(find_replica(2), nullptr);
+  EXPECT_EQ(replicas.find_replica(kFillerId), nullptr);
+}
+
+TEST_P(FullDiskCreditTest, TrimmedRowsAreFreedForOtherChunks) {
+  const std::size_t full_index = GetParam();
+  write_chunks(0, 40, 'a');
+  volume_.write_zeros({0, 20 * kChunkSize}, [](const Status&) {});
+  world.run_for(4s);
+  ASSERT_EQ(get_store(full_index).get_head_row_bytes(kVolumeId), 40 * kChunkSize);
+  fill_disk(full_index);
+  const std::uint64_t end_index = 100 + 20 + *get_credit(full_index) / kChunkSize;
+  write_chunks(100, end_index - 100, 'b');
+  EXPECT_EQ(get_store(1 - full_index).get_head_row_bytes(kVolumeId),
+            get_store(full_index).get_head_row_bytes(kVolumeId) + 20 * kChunkSize);
+
+  // The trimmed chunks need credit again.
+  const PendingWrite write = start_write(volume_, get_block(0), 'c');
+  world.run_for(2s);
+  EXPECT_FALSE(write->has_value());
+  restart_server(full_index);
+  get_store(full_index).delete_replica(kFillerId);
+  world.run_for(2s);
+  EXPECT_EQ(*write, Status());
+  EXPECT_EQ(read_value(volume_, get_block(19)), 0);
+  EXPECT_EQ(read_value(volume_, get_block(20)), 'a');
+  expect_no_uncredited_write(1);
+}
+
+TEST_F(CreditTest, StandbyThatMissedATrimWhoseRowsAreFreedLosesItsData) {
+  write_chunks(0, 40, 'a');
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(5s);
+  servers[0].grants.clear_copies();
+  world.run_for(5s);
+  volume_.write_zeros({0, 20 * kChunkSize}, [](const Status&) {});
+  fill_disk(0);
+  world.run_for(4s);
+  ASSERT_EQ(get_store(0).get_head_row_bytes(kVolumeId), 20 * kChunkSize);
+  ASSERT_EQ(get_store(2).get_stored_bytes(kVolumeId), 40 * kChunkSize);
+  promote_copy(/*may_overcommit=*/true);
+  ASSERT_TRUE(find_replica(2)->is_paired());
+  EXPECT_EQ(get_store(2).get_stored_bytes(kVolumeId), 20 * kChunkSize);
+}
+
+TEST_F(CreditTest, FullyWrittenVolumeGrowsThinlyAboveARatioOfOne) {
+  write_chunks(0, kThinSize / kChunkSize, 'a');
+  for (const std::size_t index : {0, 1}) {
+    servers[index].grants.set_overcommit_ratio(2);
+    fill_disk(index, 2 * kMiB);
+  }
+  world.run_for(2s);
+  ASSERT_EQ(get_credit(1), std::nullopt);
+  config.set_size_bytes(2 * kThinSize);
+  config.set_version(config.version() + 1);
+  publish_config({0, 1});
+  world.run_for(2s);
+  EXPECT_EQ(get_store(1).find_replica(kVolumeId)->size, 2 * kThinSize);
+  AttachedVolume& volume = open_client();
+  const PendingWrite write = start_write(volume, {kThinSize, kMiB}, 'b');
+  start_write(volume, {kThinSize + kMiB, kMiB}, 'b');
+  const PendingWrite last_write = start_write(volume, {kThinSize + 2 * kMiB, kMiB}, 'b');
+  world.run_for(2s);
+  EXPECT_EQ(*write, Status());
+  EXPECT_FALSE(last_write->has_value());
+  EXPECT_TRUE(find_replica(0)->is_paired());
+  expect_no_uncredited_write(1);
+}
+
+TEST_F(CreditTest, MoveReturnsToAFormerMemberThatOnlyWaitsForAudits) {
+  write_chunks(0, 100, 'a');
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  world.run_for(5s);
+  promote_copy(/*may_overcommit=*/true);
+  write_chunks(0, 1, 'b');
+  // The audit of a large volume would last for hours.
+  const auto hold_audit = [&] {
+    get_node(2).get_replicas().set_audit(*find_replica(2), pb::AUDIT_READING);
+    return false;
+  };
+  start_server(1);
+  publish_config({1});
+  std::ignore = world.run_until(hold_audit, 8s);
+  ASSERT_EQ(find_replica(1)->decide_release(), Disposal::kKeepMissingBlocks);
+
+  proposals.clear();
+  const std::uint64_t copied_bytes = servers[0].report.copied_bytes_total();
+  grant_copy(0, 1, pb::CopyGrant::MOVE, kGiB);
+  ASSERT_TRUE(
+      world.run_until([&] { return hold_audit() || has_proposal(pb::Proposal::CUTOVER); }, 5s));
+  EXPECT_EQ(list_images(1).size(), 1);
+  servers[0].grants.clear_copies();
+  commit_epoch(0, 1, {0, 1, 2});
+  world.run_for(5s);
+  EXPECT_TRUE(find_replica(1)->is_paired());
+  EXPECT_TRUE(list_images(1).empty());
+  EXPECT_LE(servers[0].report.copied_bytes_total() - copied_bytes, kMiB);
 }
 
 }  // namespace

@@ -848,7 +848,7 @@ TEST_F(UnidentifiedBlockTest, DiscardedCopyOfAStandbyIsNotRetainedAgain) {
 TEST_F(UnidentifiedBlockTest, StandbyWithoutTheSpaceForAnImageRefusesTheMarker) {
   lose_block_and_checksum_on_both_members();
   Store& store = *servers[2].shard->get_store();
-  ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes() - kVolumeSize / 2, "").ok());
+  ASSERT_TRUE(store.create_replica(kFillerId, store.get_free_bytes() - kMiB / 2, "").ok());
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
   const auto is_full = [&] {
     const auto& copies = servers[0].report.copies();

@@ -51,7 +51,8 @@ TEST_F(StandbySpaceTest, StaysInUnwrittenSpaceUntilAMemberWritesThere) {
   complete_standby();
   add_other_member();
   EXPECT_EQ(get_store().get_stored_bytes(kVolumeId), kVolumeSize);
-  EXPECT_EQ(servers[2].report.unwritten_bytes(), get_store().find_replica(kOtherId)->size);
+  EXPECT_EQ(servers[2].report.thin_room_bytes(),
+            get_store().get_capacity() - *get_store().get_credit(kOtherId));
   fill_other_member();
   EXPECT_EQ(find_replica(2), nullptr);
   EXPECT_TRUE(write_value(volume_, {0, kBlockSize}, 'c'));
@@ -140,7 +141,7 @@ TEST_F(StandbySpaceTest, ReservedStandbyOutlastsItsGrantAndYieldsToNoCopy) {
 
 TEST_F(StandbySpaceTest, CopyOfAnUnavailableVolumeIsEvictedOnlyIfThatMakesRoom) {
   complete_standby();
-  get_replicas().get_space().set_volume_available(kVolumeId, false);
+  get_replicas().get_space().set_volume_health(kVolumeId, SpaceManager::VolumeHealth::kUnavailable);
   EXPECT_FALSE(get_replicas().get_space().make_room(get_store().get_capacity() + kChunkSize));
   ASSERT_NE(find_replica(2), nullptr);
   get_replicas().get_space().set_file_system_free_bytes(0);
