@@ -14,6 +14,7 @@ from independent.checks import (
     API_LATENCY_LIMIT_SECONDS, check_record, get_p99_seconds, get_sick_period_calls,
     get_undisrupted_calls)
 from independent.disk_faults import DISK_EPISODES
+from independent.domain_faults import DOMAIN_EPISODES
 from independent.network_faults import NETWORK_EPISODES
 from independent.record import Record
 from independent.runner import EPISODES, ROOTLESS_EPISODES, RunOptions, draw_episodes, run_episodes
@@ -30,7 +31,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="keeps the cluster's files even without a violation")
     parser.add_argument("--zones", type=int, choices=(1, 2), default=2,
                         help="1 omits the healthy zone and its latency check")
-    parser.add_argument("--servers", type=int, choices=range(3, 17), default=4, metavar="3..16")
+    parser.add_argument("--servers", type=int, choices=range(3, 17), metavar="3..16",
+                        help="the default is 4, or 6 with --domains")
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--rate", type=float, default=300, help="requests per second and volume")
     parser.add_argument("--api-limit-seconds", type=float, default=API_LATENCY_LIMIT_SECONDS)
@@ -38,6 +40,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="adds the network episodes; needs root")
     parser.add_argument("--disk-faults", action="store_true",
                         help="adds power loss and hung and failing disks; needs root and nbdkit")
+    parser.add_argument("--domains", action="store_true",
+                        help="uses three failure domains and small disks, and runs their episodes")
     parser.add_argument("--standby", action="store_true",
                         help="adds the standby episode, which stores up to 5 GiB")
     parser.add_argument("--upgrade-from", type=Path, metavar="PROGRAM",
@@ -51,6 +55,11 @@ def parse_arguments() -> argparse.Namespace:
                         help="divides the volumes into segments of 1 MiB")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES)
     arguments = parser.parse_args()
+    arguments.servers = arguments.servers or (6 if arguments.domains else 4)
+    if arguments.domains and (arguments.servers % 3 or arguments.servers < 6):
+        parser.error(f"--domains needs 6, 9, 12 or 15 servers, not {arguments.servers}")
+    if arguments.domains and not arguments.episodes:
+        arguments.episodes = list(DOMAIN_EPISODES)
     if not arguments.episodes:
         arguments.episodes = [
             *(name for name in ROOTLESS_EPISODES if name != "standby" or arguments.standby),
@@ -58,6 +67,8 @@ def parse_arguments() -> argparse.Namespace:
             *(DISK_EPISODES if arguments.disk_faults else ())]
     if not arguments.netns and NETWORK_EPISODES.keys() & arguments.episodes:
         parser.error(f"the episodes {', '.join(NETWORK_EPISODES)} need --netns")
+    if not arguments.domains and DOMAIN_EPISODES.keys() & arguments.episodes:
+        parser.error(f"the episodes {', '.join(DOMAIN_EPISODES)} need --domains")
     return arguments
 
 
@@ -86,7 +97,8 @@ def main() -> int:
     options = RunOptions(arguments.bulkhead.resolve(), directory, arguments.seed, arguments.zones,
                          arguments.servers, arguments.shards, arguments.rate, arguments.netns,
                          arguments.upgrade_from and arguments.upgrade_from.resolve(),
-                         arguments.shuffle_upgrade, arguments.segments, arguments.mixed_episodes)
+                         arguments.shuffle_upgrade, arguments.segments, arguments.mixed_episodes,
+                         arguments.domains)
     record = run_episodes(
         options, draw_episodes(arguments.seed, arguments.episodes, arguments.seconds))
     violations = check_record(record, arguments.api_limit_seconds)

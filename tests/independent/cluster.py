@@ -89,11 +89,14 @@ class Cluster:
                                 program=self.upgraded_programs.get(API))
 
     def create(self, zone_count: int, server_count: int, shard_count: int,
-               has_namespaces: bool) -> None:
+               has_namespaces: bool, has_domains: bool) -> None:
+        """With domains the disks are small, so that an episode can fill them."""
+        options = (["--domains", "3", "--server-capacity", "96MiB"] if has_domains
+                   else ["--server-capacity", "2GiB"])
         self.run_dev("up", "--zones", str(zone_count), "--agents", str(len(AGENTS)),
                      "--servers-per-zone", ",".join([str(server_count)] + ["2"] * (zone_count - 1)),
-                     "--shards", str(shard_count), "--server-capacity", "2GiB",
-                     "--server-bandwidth", "1Gbit", *["--netns"] * has_namespaces)
+                     "--shards", str(shard_count), "--server-bandwidth", "1Gbit", *options,
+                     *["--netns"] * has_namespaces)
         self.router_namespace = self.run_dev("status")["router_namespace"]
         config = tomllib.loads((self.directory / "client.toml").read_text())
         for agent in AGENTS:

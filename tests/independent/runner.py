@@ -17,6 +17,7 @@ from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.cluster import Cluster, halt_process, wait_until
 from independent.commit_observer import CommitObserver
 from independent.disk_faults import DISK_EPISODES
+from independent.domain_faults import DOMAIN_EPISODES
 from independent.faults import PROCESS_EPISODES, Episode
 from independent.former_member_faults import FORMER_MEMBER_EPISODES
 from independent.front_end_faults import FRONT_END_EPISODES
@@ -33,7 +34,7 @@ ROOTLESS_EPISODES = (
     PROCESS_EPISODES | AVAILABILITY_EPISODES | API_EPISODES | WRITER_EPISODES
     | FORMER_MEMBER_EPISODES | MIGRATION_EPISODES | SEGMENT_EPISODES | SNAPSHOT_EPISODES
     | FRONT_END_EPISODES)
-EPISODES = ROOTLESS_EPISODES | NETWORK_EPISODES | DISK_EPISODES
+EPISODES = ROOTLESS_EPISODES | NETWORK_EPISODES | DISK_EPISODES | DOMAIN_EPISODES
 
 
 @dataclass
@@ -51,6 +52,7 @@ class RunOptions:
     is_upgrade_shuffled: bool = False
     has_segments: bool = False
     mixed_episode_names: Sequence[str] = ()  # Between the upgrade's steps. Empty for the default.
+    has_domains: bool = False
 
 
 def draw_episodes(seed: int, names: list[str], duration_seconds: float) -> Iterator[str]:
@@ -95,7 +97,7 @@ def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
                  for target in targets]
     try:
         cluster.create(options.zone_count, options.server_count, options.shard_count,
-                       options.has_namespaces)
+                       options.has_namespaces, options.has_domains)
         testbed.record.racks = {name: process["rack"] for name, process
                                 in cluster.get_processes().items() if process["role"] == "server"}
         for volume in testbed.volumes:

@@ -121,6 +121,14 @@ def test_promises_hold_through_vhost_user_blk(tmp_path):
     assert check_record(run_episodes(options, ["vhost_user", "vhost_user_migration"])) == {}
 
 
+def test_promises_hold_when_a_nearly_full_zone_loses_a_domain(tmp_path):
+    options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, zone_count=1, server_count=6,
+                         requests_per_second=60, has_domains=True)
+    record = run_episodes(options, ["domain_loss"])
+    assert check_record(record) == {}
+    assert record.comparisons
+
+
 # Without `make build-releases` the list is empty, and the test is skipped.
 @pytest.mark.parametrize("previous_program", RELEASED_PROGRAMS,
                          ids=[path.parent.name for path in RELEASED_PROGRAMS])

@@ -79,6 +79,10 @@ class Testbed:
         self.rolled_back_servers: deque[set[str]] = deque(maxlen=2)
 
     def create_volume(self, volume: Volume) -> None:
+        self.create_idle_volume(volume)
+        self.start_client(volume, should_fill=True)
+
+    def create_idle_volume(self, volume: Volume) -> None:
         volume_id = self.cluster.run_client(
             "volume", "create", volume.name, "--zone", ZONE, "--size", str(volume.size_bytes),
             *["--segment-size", str(SEGMENT_SIZE)] * self.has_segments)["id"]
@@ -89,7 +93,6 @@ class Testbed:
             self.record.volumes[volume_id].cells_per_segment = cell_count
         volume.id = volume_id
         self.attach_volume(volume)
-        self.start_client(volume, should_fill=True)
 
     def request_export(self, volume: Volume, agent: str, *options: str) -> str:
         if volume.protocol != NBD:  # The previous release lacks the option.
@@ -268,14 +271,17 @@ class Testbed:
 
         wait_until(is_space_released, RECOVERY_TIMEOUT_SECONDS, "the release of unused replicas")
 
-    def export_replica(self, volume_id: str, data_directory: Path, segment_index: int = 0) -> bytes:
+    def export_replica(self, volume_id: str, data_directory: Path, segment_index: int = 0,
+                       has_segments: bool = False) -> bytes:
+        """`has_segments` is for a segmented volume in a run without `--segments`."""
+        options = ["--segment", str(segment_index)] * (has_segments or self.has_segments)
         image_path = self.cluster.directory / "export.raw"
         # Only the later release reads the disks of both.
         program = next(iter(self.cluster.upgraded_programs.values()), None)
         try:
             self.cluster.run_program("volume", "export", volume_id, "--output", str(image_path),
-                                     "--disk", str(data_directory / "disk"),
-                                     *self.make_segment_option(segment_index), program=program)
+                                     "--disk", str(data_directory / "disk"), *options,
+                                     program=program)
             return image_path.read_bytes()
         finally:
             image_path.unlink(missing_ok=True)
