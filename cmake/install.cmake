@@ -19,7 +19,7 @@ install(DIRECTORY docs deploy TYPE DOC COMPONENT runtime
 
 set(include_directory ${CMAKE_INSTALL_INCLUDEDIR}/bulkhead)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Bulkhead)
-foreach(name backup api_client http client protocol io security common bugs_disabled)
+foreach(name backup api_client http client encryption protocol io security common bugs_disabled)
   set_target_properties(bulkhead_${name} PROPERTIES EXPORT_NAME ${name}
                         POSITION_INDEPENDENT_CODE ON)
   # Otherwise position-independent code would inline no exported function.
@@ -29,8 +29,8 @@ foreach(name backup api_client http client protocol io security common bugs_disa
           OBJECTS DESTINATION ${CMAKE_INSTALL_LIBDIR}/bulkhead COMPONENT development
           INCLUDES DESTINATION ${include_directory})
 endforeach()
-install(DIRECTORY src/backup src/api_client src/http src/client src/protocol src/io src/security
-                  src/common ${PROJECT_BINARY_DIR}/generated/protocol
+install(DIRECTORY src/backup src/api_client src/http src/client src/encryption src/protocol src/io
+                  src/security src/common ${PROJECT_BINARY_DIR}/generated/protocol
         DESTINATION ${include_directory} COMPONENT development
         FILES_MATCHING PATTERN *.h PATTERN bugs EXCLUDE)
 install(EXPORT BulkheadTargets NAMESPACE Bulkhead:: DESTINATION ${package_directory}
@@ -61,6 +61,6 @@ set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ client library and its CMake package.")
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS
     "libabsl-dev, libboost1.81-dev, libcurl4-openssl-dev, libexpat1-dev, libfmt-dev, \
-libprotobuf-dev, libspdlog-dev, libssl-dev, libtomlplusplus-dev, liburing-dev, libzstd-dev, \
-nlohmann-json3-dev, pkgconf")
+libgcrypt20-dev, libprotobuf-dev, libsodium-dev, libspdlog-dev, libssl-dev, libtomlplusplus-dev, \
+liburing-dev, libzstd-dev, nlohmann-json3-dev, pkgconf")
 include(CPack)

@@ -260,3 +260,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The p99 latency of calls to zone {{ $labels.zone }} is over 200 ms.
+      - alert: BulkheadKeyCallsFailing
+        expr: sum(increase(bulkhead_api_failed_key_calls_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: The API could not wrap or unwrap a data key, so an encrypted volume was not created or attached.

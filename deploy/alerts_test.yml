@@ -284,6 +284,7 @@ tests:
   - name: api
     interval: 1m
     input_series:
+      - {series: 'bulkhead_api_failed_key_calls_total', values: 0x9 1x5}
       - {series: 'bulkhead_api_shed_calls_total{zone="a"}', values: 0+600x15}
       - {series: 'bulkhead_api_shed_calls_total{zone="b"}', values: 0+6x15}
       - {series: 'bulkhead_api_call_duration_seconds_bucket{zone="a",le="0.1"}', values: 0+90x15}
@@ -298,3 +299,4 @@ tests:
         exp_samples:
           - {labels: '{alertname="BulkheadApiShedding",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadApiSlow",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadKeyCallsFailing"}', value: 1}

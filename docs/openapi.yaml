@@ -96,6 +96,11 @@ paths:
                 segment_size_bytes:
                   $ref: "#/components/schemas/SegmentSize"
                   description: If it is absent, the zone's default layout decides.
+                encrypt: &encrypt
+                  description: The volume is encrypted, or the call fails. Without it, the source and the zone's default decide.
+                  type: boolean
+                  default: false
+                wrapped_key: {type: string, description: "With `restoring_from`: that of the encrypted backup"}
                 limits: {$ref: "#/components/schemas/Limits"}
       responses:
         "201": &volume
@@ -228,10 +233,23 @@ paths:
                   description: Adds the host as the destination of a live migration. It needs `agent_id`.
                   type: boolean
                   default: false
+                public_key: &public_key
+                  description: The X25519 key of the agent or the library's client. An encrypted volume's data key is sealed to it.
+                  type: string
+                  pattern: "^[0-9a-fA-F]{64}$"
+                seal: &seal {type: boolean, default: false, description: "Seals the whole reply to `public_key`, for any volume"}
+                ciphertext: &ciphertext
+                  description: >-
+                    Opens an encrypted volume without its key, for a program that moves whole blocks of ciphertext.
+                    Except for a snapshot, it needs `restoring_from`.
+                  type: boolean
+                  default: false
       responses:
-        "200":
+        "200": &attachment
           description: The attachment, which the agent's control socket accepts as it is
-          content: {application/json: {schema: {$ref: "#/components/schemas/Attachment"}}}
+          content:
+            application/json:
+              schema: {oneOf: [{$ref: "#/components/schemas/Attachment"}, {$ref: "#/components/schemas/SealedAttachment"}]}
         default: *error
   /v1/volumes/{volume_id}/detach:
     parameters: [*timeout, *volume_id]
@@ -285,6 +303,13 @@ paths:
       description: >-
         The body names the holder of the restore's attachment, which has verified the data. The call
         detaches the volume and clears `restoring_from`. It fails if that attachment has ended.
+  /v1/volumes/{volume_id}/rewrap:
+    parameters: [*timeout, *volume_id]
+    post: &rewrap_volume
+      operationId: rewrap_volume
+      summary: Wrap an encrypted volume's data key with the current wrapping key
+      parameters: [*idempotency_key, *revision]
+      responses: {"200": *volume, default: *error}
   /v1/volumes/{volume_id}/explanation:
     parameters: [*timeout, *volume_id]
     get: &explain_volume
@@ -401,6 +426,9 @@ paths:
   /v1/zones/{zone}/volumes/{name}/complete-restore:
     parameters: [*timeout, *zone, *name]
     post: {<<: *complete_restore, operationId: complete_restore_by_name}
+  /v1/zones/{zone}/volumes/{name}/rewrap:
+    parameters: [*timeout, *zone, *name]
+    post: {<<: *rewrap_volume, operationId: rewrap_volume_by_name}
   /v1/zones/{zone}/volumes/{name}/explanation:
     parameters: [*timeout, *zone, *name]
     get: {<<: *explain_volume, operationId: explain_volume_by_name}
@@ -498,11 +526,14 @@ paths:
     post: &attach_snapshot
       operationId: attach_snapshot
       summary: Get a read-only attachment, which any number of hosts may use until the snapshot is deleted
-      responses:
-        "200":
-          description: The attachment
-          content: {application/json: {schema: {$ref: "#/components/schemas/Attachment"}}}
-        default: *error
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties: {public_key: *public_key, seal: *seal, ciphertext: *ciphertext}
+      responses: {"200": *attachment, default: *error}
   /v1/zones/{zone}/volumes/{name}/snapshots:
     parameters: [*timeout, *zone, *name]
     get: {<<: *list_snapshots, operationId: list_snapshots_by_name}
@@ -702,6 +733,23 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DefaultLayout"}}}
       responses: {"200": *default_layout, default: *error}
+  /v1/zones/{zone}/encryption:
+    parameters: [*timeout, *zone]
+    get:
+      operationId: get_zone_encryption
+      summary: Show whether every new volume of the zone is encrypted
+      responses:
+        "200": &zone_encryption
+          description: The setting
+          content: {application/json: {schema: {$ref: "#/components/schemas/ZoneEncryption"}}}
+        default: *error
+    put:
+      operationId: set_zone_encryption
+      summary: Encrypt every new volume of the zone, and refuse plaintext clones (operators)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ZoneEncryption"}}}
+      responses: {"200": *zone_encryption, default: *error}
   /v1/zones/{zone}/recovery/witness-timeout:
     parameters: [*timeout, *zone]
     get:
@@ -864,6 +912,7 @@ paths:
                 segment_size_bytes:
                   $ref: "#/components/schemas/SegmentSize"
                   description: If it is absent, the volume has the layout of the backup's source.
+                encrypt: *encrypt
                 bytes_per_second: *backup_rate
       responses: *backup_job_responses
   /v1/backup-jobs:
@@ -1014,6 +1063,11 @@ components:
           minimum: 0
           maximum: 86400
           description: 0 turns it off, which is the default. Otherwise it is at least 1.
+    ZoneEncryption:
+      type: object
+      additionalProperties: false
+      required: [is_default]
+      properties: {is_default: {type: boolean}}
     DefaultLayout:
       type: object
       additionalProperties: false
@@ -1059,6 +1113,10 @@ components:
         snapshot_created_at: {type: string, format: date-time}
         created_at: {type: string, format: date-time}
         size_bytes: *count
+        is_encrypted: {type: boolean}
+        wrapped_key: &wrapped_key
+          description: "PROVIDER:VERSION:DATA_KEY_ID:BASE64, or null for plaintext. It is of no use without the wrapping key"
+          type: [string, "null"]
         data_bytes: {type: integer, description: The part of the volume that was written}
         changed_bytes: {type: integer, description: "The part of the data that is not from the base, uncompressed"}
         base_id: {type: [string, "null"], description: "Null for a full backup. The base may have been deleted"}
@@ -1201,6 +1259,8 @@ components:
         limits: {$ref: "#/components/schemas/Limits"}
         labels: *labels
         is_protected: *is_protected
+        is_encrypted: {type: boolean}
+        wrapped_key: *wrapped_key
         restoring_from: {type: [string, "null"], description: The backup of a restore that has not completed}
         restorable_until: *restorable_until
         limit_ceilings: {$ref: "#/components/schemas/Limits"}
@@ -1285,6 +1345,18 @@ components:
         volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
         next_page_token: {type: [string, "null"]}
         unreachable_zones: {type: array, items: {type: string}}
+    SealedAttachment:
+      description: Holds no secret. Only the owner of the call's `public_key` can open it.
+      type: object
+      additionalProperties: false
+      required: [format_version, id, name, zone, size_bytes, sealed_document]
+      properties:
+        format_version: {type: integer}
+        id: {type: string}
+        name: {type: string}
+        zone: {type: string}
+        size_bytes: *count
+        sealed_document: {type: string, contentEncoding: base64, description: An Attachment in a sealed box of libsodium}
     Attachment:
       description: Holds a secret that opens the volume until it is detached.
       type: object
@@ -1299,7 +1371,9 @@ components:
         agent_id: {type: [string, "null"]}
         size_bytes: *count
         controllers: {type: array, items: {type: string, description: "host:port"}}
-        format_version: {type: integer, description: "Only of a segmented volume or a snapshot, which older clients refuse"}
+        format_version: {type: integer, description: "Only of a snapshot, or a segmented or encrypted volume, which older clients refuse"}
+        sealed_key: {type: string, contentEncoding: base64, description: "An encrypted volume's data key, sealed to `public_key`"}
+        is_ciphertext: {type: boolean, description: "In place of `sealed_key`, if the call had `ciphertext`"}
         segments: {type: array, items: {type: object}, description: "The config of each segment, like `config`"}
         config:
           description: >
@@ -1535,6 +1609,9 @@ components:
           description: Null if the volume is not in the queue, or with `recovery_error`
           oneOf: [{$ref: "#/components/schemas/RecoveryEntry"}, {type: "null"}]
         recovery_error: {oneOf: [{$ref: "#/components/schemas/Error"}, {type: "null"}]}
+        key_service_error:
+          description: For an encrypted volume, why this API instance could not use the key service for its last call
+          oneOf: [{$ref: "#/components/schemas/Error"}, {type: "null"}]
     Server:
       description: The figures are sums over the server's shards.
       type: object

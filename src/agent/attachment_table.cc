@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <latch>
 
+#include "agent/agent_key.h"
 #include "agent/socket_path.h"
 #include "client/attachment_document.h"
 #include "ublk/host_devices.h"
@@ -28,16 +29,18 @@ constexpr Duration kSaveRetryInterval = std::chrono::seconds(1);
 
 AttachmentTable::AttachmentTable(EventLoop& loop, AttachmentStore store,
                                  std::filesystem::path socket_directory,
-                                 std::vector<IoContext> thread_contexts)
+                                 std::vector<IoContext> thread_contexts,
+                                 const SealingKey& sealing_key)
     : loop_(loop),
       store_(std::move(store)),
       lock_id_(store_.compute_lock_id()),
       socket_directory_(std::move(socket_directory)),
       device_numbers_(loop, lock_id_),
+      sealing_key_(sealing_key),
       save_timer_(loop),
       export_counts_(thread_contexts.size()) {
   for (IoContext& context : thread_contexts) {
-    threads_.push_back(std::make_unique<ExportThread>(std::move(context), lock_id_));
+    threads_.push_back(std::make_unique<ExportThread>(std::move(context), lock_id_, sealing_key));
   }
 }
 
@@ -299,6 +302,7 @@ std::vector<ExportedVolume> AttachmentTable::list() const {
 
 Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment,
                                      SuspendedExport* suspended) {
+  BULKHEAD_RETURN_IF_ERROR(check_data_key(attachment, sealing_key_));
   const auto thread_index =
       static_cast<std::size_t>(std::ranges::min_element(export_counts_) - export_counts_.begin());
   const ExportThread::ExportId export_id = ++last_export_id_;

@@ -20,7 +20,7 @@ namespace bulkhead {
 class AttachmentTable {
  public:
   AttachmentTable(EventLoop& loop, AttachmentStore store, std::filesystem::path socket_directory,
-                  std::vector<IoContext> thread_contexts);
+                  std::vector<IoContext> thread_contexts, const SealingKey& sealing_key);
   AttachmentTable(const AttachmentTable&) = delete;
   AttachmentTable& operator=(const AttachmentTable&) = delete;
 
@@ -44,6 +44,7 @@ class AttachmentTable {
   void remove(const std::string& volume_id, std::optional<std::uint64_t> attachment_number,
               absl::AnyInvocable<void(Result<bool>)> on_done);
   [[nodiscard]] std::vector<ExportedVolume> list() const;
+  [[nodiscard]] const SealingKey& get_sealing_key() const { return sealing_key_; }
   // Before the process exits: stores what has changed, and blocks briefly to settle the volumes.
   void stop_exports();
   // Instead of stop_exports(): keeps the connections and their requests for the next process.
@@ -98,6 +99,7 @@ class AttachmentTable {
   const std::uint64_t lock_id_;
   std::filesystem::path socket_directory_;
   DeviceNumbers device_numbers_;
+  SealingKey sealing_key_;
   EntryMap entries_;
   // Callbacks that wait for the drain of a volume, by volume id.
   std::map<std::string, std::vector<Callback>> draining_;

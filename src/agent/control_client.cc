@@ -45,6 +45,10 @@ Result<AgentIdentity> AgentClient::get_identity() {
   return call<AgentIdentity>({.target = "/v1/host"}, "");
 }
 
+Result<std::string> AgentClient::get_public_key() {
+  return call<std::string>({.target = "/v1/public-key"}, "/public_key");
+}
+
 Result<TlsFiles> AgentClient::get_credential_paths() {
   return call<TlsFiles>({.target = "/v1/credentials"}, "");
 }

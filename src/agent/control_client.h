@@ -35,6 +35,8 @@ class AgentClient {
   AgentClient(EventLoop& loop, std::filesystem::path control_socket);
 
   Result<AgentIdentity> get_identity();
+  // For the attach call of an encrypted volume. An agent of 0.4.0 answers with UNIMPLEMENTED.
+  Result<std::string> get_public_key();
   // For a program on this host that does its own I/O.
   Result<TlsFiles> get_credential_paths();
   // Whether the host's kernel can resize a ublk device. Fails if the agent cannot serve one.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "agent/agent_key.h"
 #include "agent/exported_volume_json.h"
 #include "client/attachment_document.h"
 #include "ublk/kernel_driver.h"
@@ -39,8 +40,10 @@ absl::AnyInvocable<void(Result<Value>)> make_replier(const char* key, HttpRespon
 }
 
 Result<pb::AttachmentDocument> parse_own_attachment(const std::string& json,
-                                                    const AgentIdentity& identity) {
-  BULKHEAD_ASSIGN_OR_RETURN(attachment, parse_attachment_document(json));
+                                                    const AgentIdentity& identity,
+                                                    const SealingKey& sealing_key) {
+  BULKHEAD_ASSIGN_OR_RETURN(attachment, parse_attachment_document(json, &sealing_key));
+  BULKHEAD_RETURN_IF_ERROR(check_data_key(attachment, sealing_key));
   if (attachment.snapshot_id() != 0) return attachment;  // Any host may read it.
   if (attachment.agent_id().empty() ? attachment.host() == identity.host
                                     : attachment.agent_id() == identity.agent_id) {
@@ -86,6 +89,10 @@ void handle_request(AttachmentTable& table, const AgentIdentity& identity,
            });
   };
   if (is_call("GET", {"v1", "host"})) return respond(make_response(200, identity));
+  if (is_call("GET", {"v1", "public-key"})) {
+    return respond(
+        make_response(200, {{"public_key", table.get_sealing_key().format_public_key()}}));
+  }
   if (is_call("GET", {"v1", "credentials"})) return respond(make_response(200, credential_paths));
   if (is_call("GET", {"v1", "protocols", "ublk"})) {
     return make_replier<bool>("supports_resize", std::move(respond))(can_resize_ublk_device());
@@ -97,7 +104,7 @@ void handle_request(AttachmentTable& table, const AgentIdentity& identity,
     auto reply = make_replier<ExportedVolume>("attachment", std::move(respond));
     const auto protocol = parse_protocol(*target);
     if (!protocol.ok()) return reply(protocol.status());
-    const auto attachment = parse_own_attachment(request.body, identity);
+    const auto attachment = parse_own_attachment(request.body, identity, table.get_sealing_key());
     return attachment.ok() ? table.add(*attachment, *protocol, std::move(reply))
                            : reply(attachment.status());
   }

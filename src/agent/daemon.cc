@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "agent/agent_id.h"
+#include "agent/agent_key.h"
 #include "agent/attachment_table.h"
 #include "agent/control_service.h"
 #include "agent/descriptor_store.h"
@@ -110,14 +111,16 @@ Status run_agent(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(
       agent_id, load_agent_id(state_directory, read_file("/etc/machine-id").value_or(""),
                               !attachments.empty()));
+  BULKHEAD_ASSIGN_OR_RETURN(sealing_key,
+                            load_agent_key(state_directory, agent_id, !attachments.empty()));
 
   std::vector<IoContext> contexts;
   for (std::int64_t index = 0; index < thread_count; ++index) {
     BULKHEAD_ASSIGN_OR_RETURN(context, daemon->create_io_context());
     contexts.push_back(std::move(context));
   }
-  AttachmentTable table(daemon->get_loop(), std::move(store), socket_directory,
-                        std::move(contexts));
+  AttachmentTable table(daemon->get_loop(), std::move(store), socket_directory, std::move(contexts),
+                        sealing_key);
   // After any earlier failure, the connections stay in the store for the next attempt.
   BULKHEAD_ASSIGN_OR_RETURN(inherited_payloads,
                             restore_exports(table, attachments, inherited_descriptors));

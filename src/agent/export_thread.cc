@@ -4,11 +4,13 @@
 
 namespace bulkhead {
 
-ExportThread::ExportThread(IoContext context, std::uint64_t lock_id)
+ExportThread::ExportThread(IoContext context, std::uint64_t lock_id, const SealingKey& sealing_key)
     : context_(std::move(context)),
       client_(*context_.loop, *context_.network, lock_id),
       memory_pool_(*context_.loop),
-      thread_([this] { run(); }) {}
+      thread_([this] { run(); }) {
+  context_.loop->post([this, sealing_key] { client_.set_sealing_key(sealing_key); });
+}
 
 // The kernel's removal of a device waits for this thread's answers, and the thread's exit waits for
 // that removal.

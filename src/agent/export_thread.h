@@ -7,6 +7,7 @@
 
 #include "agent/volume_export.h"
 #include "daemon/daemon.h"
+#include "encryption/sealing.h"
 
 namespace bulkhead {
 
@@ -17,7 +18,7 @@ class ExportThread {
   using ExportId = std::uint64_t;
 
   // See BlockClient for `lock_id`.
-  ExportThread(IoContext context, std::uint64_t lock_id);
+  ExportThread(IoContext context, std::uint64_t lock_id, const SealingKey& sealing_key);
   ExportThread(const ExportThread&) = delete;
   ExportThread& operator=(const ExportThread&) = delete;
   ~ExportThread();

@@ -8,6 +8,7 @@
 #include <array>
 #include <deque>
 
+#include "client/attachment_document.h"
 #include "common/types.h"
 #include "io/descriptor_passing.h"
 
@@ -28,7 +29,7 @@ constexpr int kFileBufferSize = 256 * kKiB;
 
 std::string_view choose_format_name(const std::vector<SuspendedExport>& exports) {
   for (const SuspendedExport& entry : exports) {
-    if (entry.state.attachment().protocol() != pb::AttachmentDocument::NBD) return kFormatName;
+    if (!is_usable_by_previous_release(entry.state.attachment())) return kFormatName;
     for (const pb::SavedConnection& connection : entry.state.connections()) {
       if (connection.is_piece_pending() || connection.has_piece_error() ||
           connection.is_read_header_sent()) {

@@ -1,5 +1,5 @@
 bulkhead_add_component(api DEPENDS
-  bulkhead_daemon bulkhead_http bulkhead_protocol bulkhead_security nlohmann_json::nlohmann_json
+  bulkhead_daemon bulkhead_encryption bulkhead_http bulkhead_security nlohmann_json::nlohmann_json
   absl::time
   TEST_DEPENDS bulkhead_sim)
 file(GLOB page_files CONFIGURE_DEPENDS page/*)

@@ -80,6 +80,7 @@ void read_job_fields(JsonReader& body, pb::BackupRequest& request) {
     body.record_error(check_name("zone", request.zone()));
     request.set_volume_name(body.get_string("name"));
     body.record_error(check_name("name", request.volume_name()));
+    request.set_requires_encryption(body.get_bool("encrypt", false));
     if (body.has_field("segment_size_bytes"))
       request.set_segment_size_bytes(body.get_count("segment_size_bytes"));
   }

@@ -68,6 +68,7 @@ pb::ControllerRequest RoutedCall::make_controller_request() const {
   pb::ControllerRequest result;
   result.set_tenant(claims.tenant);
   result.set_is_operator(claims.is_operator);
+  result.set_supports_encryption(true);
   result.mutable_quota()->set_volume_count(claims.quota_volume_count);
   result.mutable_quota()->set_size_bytes(claims.quota_size_bytes);
   pb::IoLimits& ceilings = *result.mutable_quota()->mutable_limit_ceilings();

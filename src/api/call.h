@@ -9,6 +9,7 @@
 
 #include "api/backup_jobs.h"
 #include "api/json_views.h"
+#include "api/key_service.h"
 #include "api/revocation_list.h"
 #include "api/token.h"
 #include "api/zone_client.h"
@@ -23,6 +24,7 @@ struct ApiContext {
   ZoneClients zones;
   std::unique_ptr<RevocationList> revocations;
   std::unique_ptr<BackupJobs> backup_jobs;
+  KeyService key_service;
 
   // Fails for an unknown zone, and for one whose revocations this instance has not read yet.
   Result<ZoneClient*> find_zone(std::string_view name);

@@ -72,6 +72,7 @@ struct ApiConfig {
   std::filesystem::path key_path;
   std::optional<std::filesystem::path> audit_path;
   std::optional<std::filesystem::path> state_directory;
+  KeyProviderConfig key_providers;
   ApiOptions options;
   std::size_t thread_count = 0;
 };
@@ -82,6 +83,7 @@ ApiConfig read_api_config(ConfigReader& config) {
   if (config.has_key("audit_log")) result.audit_path = config.get_path("audit_log");
   if (config.has_key("state_directory"))
     result.state_directory = config.get_path("state_directory");
+  result.key_providers = read_key_provider_config(config);
   ApiOptions& options = result.options;
   options.zones = read_zones(config);
   options.backups = read_backup_options(config);
@@ -105,6 +107,8 @@ Status run_api(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(keys, TokenKeys::load(api.key_path));
   BULKHEAD_ASSIGN_OR_RETURN(audit_log, AuditLog::open(api.audit_path));
   options.write_audit_record = [&](const std::string& record) { audit_log.write_record(record); };
+  BULKHEAD_ASSIGN_OR_RETURN(key_service, KeyService::create(daemon->get_loop(), api.key_providers));
+  options.key_service = std::move(key_service);
   std::signal(SIGCHLD, SIG_IGN);  // The kernel reaps the backup workers.
   options.backups.start_worker = [&](pb::BackupWorkerInput input, BackupWorker::Handlers handlers) {
     input.set_api_address(api.address);

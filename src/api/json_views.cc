@@ -8,6 +8,7 @@
 #include "api/segment_views.h"
 #include "common/check.h"
 #include "common/volume_id.h"
+#include "encryption/wrapped_key.h"
 #include "protocol/credit_limits.h"
 #include "protocol/feature_level.h"
 #include "protocol/segment_layout.h"
@@ -201,6 +202,9 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
         volume.revision() != 0 ? JsonView(fmt::format("{:016x}", volume.revision())) : JsonView()},
        {"labels", render_labels(config.attributes())},
        {"is_protected", config.attributes().is_protected()},
+       {"is_encrypted", config.has_wrapped_key()},
+       {"wrapped_key",
+        config.has_wrapped_key() ? JsonView(format_wrapped_key(config.wrapped_key())) : JsonView()},
        {"restoring_from", render_optional_text(config.attributes().restoring_from())},
        {"restorable_until", render_purge_time(config)},
        {"limits", render_limits(config.limits())},

@@ -7,6 +7,11 @@ void collect_api_metrics(const ApiService& service, MetricSet& metrics) {
     metrics.add_counter("api_responses_total", "Responses to routed calls.", count,
                         {{"code", std::to_string(status)}});
   }
+  const KeyService& key_service = service.get_key_service();
+  metrics.add_counter("api_key_calls_total", "Wraps and unwraps of data keys.",
+                      key_service.get_call_count());
+  metrics.add_counter("api_failed_key_calls_total", "Those that failed, also for a missing key.",
+                      key_service.get_failed_call_count());
   for (const auto& [zone_name, zone] : service.get_zones()) {
     for (const auto& [gate_name, gate] : zone.list_gates()) {
       const MetricSet::Labels labels{{"zone", zone_name}, {"bulkhead", std::string(gate_name)}};

@@ -48,6 +48,7 @@ void add_event_routes(Router& router);
 void add_zone_routes(Router& router);
 void add_maintenance_routes(Router& router);
 void add_layout_routes(Router& router);
+void add_encryption_routes(Router& router);
 void add_rebuild_routes(Router& router);
 void add_witness_routes(Router& router);
 void add_token_routes(Router& router);

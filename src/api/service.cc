@@ -88,6 +88,7 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
   }
   context_.revocations = std::make_unique<RevocationList>(runtime, context_.zones);
   context_.backup_jobs = std::make_unique<BackupJobs>(runtime, std::move(options.backups));
+  context_.key_service = std::move(options.key_service);
   add_volume_routes(router_);
   add_deletion_routes(router_);
   add_listing_routes(router_);
@@ -97,6 +98,7 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
   add_zone_routes(router_);
   add_maintenance_routes(router_);
   add_layout_routes(router_);
+  add_encryption_routes(router_);
   add_rebuild_routes(router_);
   add_witness_routes(router_);
   add_token_routes(router_);

@@ -18,6 +18,7 @@ struct ApiOptions {
   // Receives one JSON object for each authenticated call that could change something.
   absl::AnyInvocable<void(std::string)> write_audit_record;
   BackupJobOptions backups;
+  KeyService key_service;
 };
 
 // Routes, authenticates and audits the requests of one API instance.
@@ -36,6 +37,7 @@ class ApiService {
 
   [[nodiscard]] const TokenKeys& get_keys() const { return context_.keys; }
   [[nodiscard]] const ZoneClients& get_zones() const { return context_.zones; }
+  [[nodiscard]] const KeyService& get_key_service() const { return context_.key_service; }
   // By HTTP status.
   [[nodiscard]] const auto& get_response_counts() const { return response_counts_; }
 

@@ -1,5 +1,6 @@
 // Calls about the snapshots of one volume.
 
+#include "api/encryption_routes.h"
 #include "api/json_reader.h"
 #include "api/router.h"
 #include "api/volume_request.h"
@@ -99,36 +100,49 @@ void add_snapshot_segments(const pb::SnapshotList& list, pb::Volume& reader) {
   }
 }
 
+Result<JsonView> render_snapshot_attachment(const ZoneClient& zone, const pb::SnapshotList& list,
+                                            const std::string& name) {
+  BULKHEAD_ASSIGN_OR_RETURN(snapshot, find_created_snapshot(list, name));
+  pb::Volume volume;
+  volume.set_name(list.config().name() + "@" + name);
+  pb::VolumeConfig& config = *volume.mutable_config();
+  config.set_volume_id(list.config().volume_id());
+  config.set_version(list.config().version());
+  config.set_epoch(list.config().epoch());
+  config.set_tenant(list.config().tenant());
+  config.set_attachment_number(1);
+  *config.mutable_primary() = list.config().primary();
+  *config.mutable_mirror() = list.config().mirror();
+  config.set_size_bytes(snapshot.label().volume_size_bytes());
+  config.set_attachment_secret(snapshot.label().secret());
+  if (list.config().has_wrapped_key()) *config.mutable_wrapped_key() = list.config().wrapped_key();
+  if (list.config().has_layout()) add_snapshot_segments(list, volume);
+  JsonView attachment = render_attachment(zone.get_addresses(), volume);
+  attachment["id"] =
+      fmt::format("{}_{}", attachment["id"].get<std::string>(), snapshot.snapshot_id());
+  attachment["snapshot_id"] = snapshot.snapshot_id();
+  attachment["format_version"] = kExtendedAttachmentVersion;
+  return attachment;
+}
+
 // Changes nothing, so any number of hosts may read a snapshot.
 Status attach_snapshot(const CallPointer& call) {
-  BULKHEAD_RETURN_IF_ERROR(JsonReader::parse(call->request.body).finish());
+  JsonReader body = JsonReader::parse(call->request.body);
+  const AttachKeyOptions key_options = read_attach_key_options(body);
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
   target.request.set_list_snapshots(true);
-  const auto render_reader = [name = call->path_parameters.at("snapshot")](
-                                 const ZoneClient& zone,
-                                 const pb::SnapshotList& list) -> Result<JsonView> {
-    BULKHEAD_ASSIGN_OR_RETURN(snapshot, find_created_snapshot(list, name));
-    pb::Volume volume;
-    volume.set_name(list.config().name() + "@" + name);
-    pb::VolumeConfig& config = *volume.mutable_config();
-    config.set_volume_id(list.config().volume_id());
-    config.set_version(list.config().version());
-    config.set_epoch(list.config().epoch());
-    config.set_tenant(list.config().tenant());
-    config.set_attachment_number(1);
-    *config.mutable_primary() = list.config().primary();
-    *config.mutable_mirror() = list.config().mirror();
-    config.set_size_bytes(snapshot.label().volume_size_bytes());
-    config.set_attachment_secret(snapshot.label().secret());
-    if (list.config().has_layout()) add_snapshot_segments(list, volume);
-    JsonView attachment = render_attachment(zone.get_addresses(), volume);
-    attachment["id"] =
-        fmt::format("{}_{}", attachment["id"].get<std::string>(), snapshot.snapshot_id());
-    attachment["snapshot_id"] = snapshot.snapshot_id();
-    attachment["format_version"] = kExtendedAttachmentVersion;
-    return attachment;
-  };
-  return send_snapshot_request(call, std::move(target), render_reader);
+  target.zone->call_controller(
+      std::move(target.request), call->make_ticket(),
+      forward_errors(call, [zone = target.zone, key_options](const CallPointer& call,
+                                                             const pb::ControllerReply& reply) {
+        const pb::SnapshotList& list = reply.snapshot_list();
+        Result<JsonView> attachment =
+            render_snapshot_attachment(*zone, list, call->path_parameters.at("snapshot"));
+        if (!attachment.ok()) return call->fail(attachment.status());
+        respond_with_snapshot_attachment(call, list.config(), *std::move(attachment), key_options);
+      }));
+  return {};
 }
 
 }  // namespace

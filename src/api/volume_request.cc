@@ -39,4 +39,13 @@ std::string format_content_id(const pb::SnapshotList::Snapshot& snapshot) {
   return fmt::format("{:016x}", snapshot.cut_id());
 }
 
+void record_subject(RoutedCall& call, const ZoneClient& zone, const pb::Volume& volume) {
+  if (const VolumeId number(volume.config().volume_id()); number != 0)
+    call.subject_id = format_volume_id(zone.get_name(), number);
+}
+
+void respond_with_volume(const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
+  call->respond(render_volume(zone.get_name(), volume));
+}
+
 }  // namespace bulkhead

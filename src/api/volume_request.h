@@ -22,6 +22,9 @@ Result<VolumeRequest> make_volume_request(const RoutedCall& call);
 Result<pb::SnapshotList::Snapshot> find_created_snapshot(const pb::SnapshotList& list,
                                                          const std::string& name);
 std::string format_content_id(const pb::SnapshotList::Snapshot& snapshot);
+// For the audit log.
+void record_subject(RoutedCall& call, const ZoneClient& zone, const pb::Volume& volume);
+void respond_with_volume(const CallPointer& call, ZoneClient& zone, const pb::Volume& volume);
 
 // Passes the volume of the reply to `on_volume`.
 template <typename Function>
@@ -33,9 +36,7 @@ Status send_volume_request(const CallPointer& call, VolumeRequest&& target, Func
       call->make_ticket(frees_resources ? CallPriority::kHigh : CallPriority::kNormal),
       forward_errors(call, [zone = target.zone, on_volume](const CallPointer& call,
                                                            const pb::ControllerReply& reply) {
-        if (const VolumeId number(reply.volume().config().volume_id()); number != 0) {
-          call->subject_id = format_volume_id(zone->get_name(), number);
-        }
+        record_subject(*call, *zone, reply.volume());
         on_volume(call, *zone, reply.volume());
       }));
   return {};

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "api/encryption_routes.h"
 #include "api/json_reader.h"
 #include "api/layout_routes.h"
 #include "api/router.h"
@@ -16,10 +17,6 @@ namespace {
 
 constexpr std::size_t kMaxHostLength = 255;
 constexpr std::size_t kMaxAgentIdLength = 64;
-
-void respond_with_volume(const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
-  call->respond(render_volume(zone.get_name(), volume));
-}
 
 void respond_with_empty_object(const CallPointer& call, ZoneClient&, const pb::Volume&) {
   call->respond(JsonView::object());
@@ -122,12 +119,10 @@ Status create_volume(const CallPointer& call) {
   }
   if (body.has_field("segment_size_bytes")) create.set_segment_size_bytes(read_segment_size(body));
   if (body.has_field("limits")) *create.mutable_limits() = read_limits(body);
+  read_create_key_options(body, create);
   BULKHEAD_RETURN_IF_ERROR(body.finish());
-  return send_volume_request(
-      call, std::move(target),
-      [](const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
-        call->respond(render_volume(zone.get_name(), volume), 201);
-      });
+  send_create_request(call, std::move(target));
+  return {};
 }
 
 Status show_volume(const CallPointer& call) {
@@ -161,12 +156,10 @@ Status attach_volume(const CallPointer& call) {
   target.request.mutable_attach_volume()->set_agent_id(read_agent_id(body));
   target.request.mutable_attach_volume()->set_is_migration(body.get_bool("migrate", false));
   target.request.mutable_attach_volume()->set_restoring_from(read_restoring_from(body));
+  const AttachKeyOptions key_options = read_attach_key_options(body);
   BULKHEAD_RETURN_IF_ERROR(body.finish());
-  return send_volume_request(
-      call, std::move(target),
-      [](const CallPointer& call, ZoneClient& zone, const pb::Volume& volume) {
-        call->respond(render_attachment(zone.get_addresses(), volume));
-      });
+  send_attach_request(call, target, key_options);
+  return {};
 }
 
 Status detach_volume(const CallPointer& call) {
@@ -231,7 +224,12 @@ void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const p
             {"standby_server", nullptr},
             {"violates_spread_group", nullptr},
             {"recovery", nullptr},
-            {"recovery_error", nullptr}};
+            {"recovery_error", nullptr},
+            {"key_service_error", nullptr}};
+        if (const Status& outage = call->context.key_service.get_outage();
+            !outage.ok() && volume.config().has_wrapped_key()) {
+          body["key_service_error"] = render_error(to_api_error(outage));
+        }
         if (!reply.ok()) {
           body["recovery_error"] = render_error(to_api_error(reply.status()));
         } else if (const auto& entries = reply->recovery_status().entries(); !entries.empty()) {

@@ -18,17 +18,19 @@ class AttachedDevice final : public BlockDevice {
     thread_.join();
   }
 
-  Status start_thread(VolumeAttachment attachment, std::shared_ptr<TlsContext> tls) {
+  Status start_thread(VolumeAttachment attachment, std::shared_ptr<TlsContext> tls,
+                      const SealingKey& sealing_key) {
     std::promise<Status> started;
     std::future<Status> status = started.get_future();
     thread_ = std::thread([this, attachment = std::move(attachment), tls = std::move(tls),
-                           started = std::move(started)]() mutable {
+                           sealing_key, started = std::move(started)]() mutable {
       // Polling would take a processor from compression.
       auto loop = EventLoop::create({.busy_poll_limit = Duration::zero()});
       if (!loop.ok()) return started.set_value(loop.status());
       loop_ = *std::move(loop);
       const auto network = create_tcp_network(*loop_, tls, Encryption::kBetweenMachines);
       BlockClient client(*loop_, *network);
+      client.set_sealing_key(sealing_key);
       const auto volume = client.open_volume(std::move(attachment));
       volume_ = volume.get();
       started.set_value({});
@@ -112,11 +114,12 @@ class AttachedDevice final : public BlockDevice {
 }  // namespace
 
 Result<std::unique_ptr<BlockDevice>> open_attached_device(std::string_view attachment_json,
-                                                          const TlsFiles& credentials) {
+                                                          const TlsFiles& credentials,
+                                                          const SealingKey& sealing_key) {
   BULKHEAD_ASSIGN_OR_RETURN(document, parse_attachment_document(attachment_json));
   BULKHEAD_ASSIGN_OR_RETURN(tls, load_agent_tls(credentials));
   auto device = std::make_unique<AttachedDevice>();
-  BULKHEAD_RETURN_IF_ERROR(device->start_thread(to_volume_attachment(document), tls));
+  BULKHEAD_RETURN_IF_ERROR(device->start_thread(to_volume_attachment(document), tls, sealing_key));
   return device;
 }
 

@@ -5,6 +5,7 @@
 #include "backup/attached_device.h"
 #include "backup/restoration.h"
 #include "client/blocking_volume.h"
+#include "encryption/wrapped_key.h"
 #include "security/crypto.h"
 
 namespace bulkhead::backup {
@@ -41,6 +42,7 @@ Result<pb::BackupSource> describe_source(const json& volume, const json& snapsho
     source.set_snapshot_created_at(get_text_field(snapshot, "created_at"));
     source.set_size_bytes(snapshot.at("size_bytes").get<std::uint64_t>());
     source.set_segment_size_bytes(volume.value<std::uint64_t>("segment_size_bytes", 0));
+    source.set_wrapped_key(get_text_field(volume, "wrapped_key"));
     return source;
   }
   return absl::NotFoundError("the snapshot was deleted");
@@ -56,6 +58,25 @@ Result<SnapshotContents> fetch_snapshot_contents(ApiClient& api, const std::stri
   return contents;
 }
 
+// 0 for plaintext.
+std::uint64_t get_data_key_id(const std::string& wrapped_key) {
+  return parse_wrapped_key(wrapped_key).value_or(pb::WrappedKey()).data_key_id();
+}
+
+// An earlier command, with other options, may have created `volume`.
+Status check_restored_key(const Backup& backup, const RestoreTarget& target, const json& volume) {
+  const std::string& backup_key = backup.manifest->source().wrapped_key();
+  const std::uint64_t volume_key_id = get_data_key_id(get_text_field(volume, "wrapped_key"));
+  if (backup_key.empty() ? volume_key_id != 0 || !target.requires_encryption
+                         : volume_key_id == get_data_key_id(backup_key)) {
+    return {};
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "volume {}/{} exists, and is not encrypted as this restore needs\nDelete it, "
+                    "or choose another name.",
+                    target.zone, target.name);
+}
+
 }  // namespace
 
 Result<CreateResult> BackupClient::back_up_snapshot(ObjectStore& store,
@@ -64,16 +85,20 @@ Result<CreateResult> BackupClient::back_up_snapshot(ObjectStore& store,
                                                     const std::string& expected_content_id) {
   const std::string target = make_volume_target(volume_id) + "/snapshots";
   BULKHEAD_ASSIGN_OR_RETURN(volume, api_.call({"GET", make_volume_target(volume_id)}));
-  BULKHEAD_ASSIGN_OR_RETURN(attachment,
-                            api_.call({"POST", fmt::format("{}/{}/attach", target,
-                                                           encode_url_component(snapshot_name))}));
+  json attach_body = json::object();
+  if (volume.value("is_encrypted", false)) attach_body["ciphertext"] = true;
+  BULKHEAD_ASSIGN_OR_RETURN(
+      attachment,
+      api_.call({"POST", fmt::format("{}/{}/attach", target, encode_url_component(snapshot_name)),
+                 attach_body}));
   BULKHEAD_ASSIGN_OR_RETURN(snapshot_list, api_.call({"GET", target}));
   BULKHEAD_ASSIGN_OR_RETURN(source, describe_source(volume, snapshot_list, attachment));
   if (!expected_content_id.empty() && source.content_id() != expected_content_id) {
     return make_error(StatusCode::kNotFound, "snapshot {} was replaced after the job started",
                       snapshot_name);
   }
-  BULKHEAD_ASSIGN_OR_RETURN(device, open_attached_device(attachment.dump(), credentials_));
+  BULKHEAD_ASSIGN_OR_RETURN(device,
+                            open_attached_device(attachment.dump(), credentials_, sealing_key_));
   CreateOptions options{
       .tenant = get_text_field(volume, "tenant"), .source = source, .request_id = request_id_};
   if (!is_full) options.list_snapshots = [&] { return fetch_snapshot_contents(api_, target); };
@@ -84,6 +109,7 @@ Result<RestoreResult> BackupClient::restore_volume(const Backup& backup,
                                                    const RestoreTarget& target) {
   BULKHEAD_RETURN_IF_ERROR(load_agent_tls(credentials_).status());  // Before anything is created.
   BULKHEAD_ASSIGN_OR_RETURN(result, prepare_volume(backup, target));
+  BULKHEAD_RETURN_IF_ERROR(check_restored_key(backup, target, result.volume));
   if (get_text_field(result.volume, "restoring_from").empty()) return std::move(result);
   if (const Status status = fill_volume(backup, result); !status.ok()) {
     return make_error(status.code(),
@@ -100,10 +126,20 @@ Result<RestoreResult> BackupClient::prepare_volume(const Backup& backup,
   const std::string query =
       "?tenant=" +
       encode_url_component(target.tenant.empty() ? backup.series.get_tenant() : target.tenant);
-  const json body{{"name", target.name},
-                  {"size_bytes", source.size_bytes()},
-                  {"segment_size_bytes", target.segment_size.value_or(source.segment_size_bytes())},
-                  {"restoring_from", backup.format_id()}};
+  json body{{"name", target.name},
+            {"size_bytes", source.size_bytes()},
+            {"segment_size_bytes", target.segment_size.value_or(source.segment_size_bytes())},
+            {"restoring_from", backup.format_id()}};
+  if (target.requires_encryption) body["encrypt"] = true;
+  if (!source.wrapped_key().empty()) {
+    if (!target.tenant.empty() && target.tenant != backup.series.get_tenant()) {
+      return make_error(
+          StatusCode::kFailedPrecondition,
+          "backup {} is encrypted with a key of tenant {}\nRestore it for that tenant.",
+          backup.format_id(), backup.series.get_tenant());
+    }
+    body["wrapped_key"] = source.wrapped_key();
+  }
   const Result<json> created =
       api_.call({"POST", make_zone_target(target.zone, "/volumes" + query), body});
   if (created.ok()) {
@@ -143,8 +179,14 @@ Status BackupClient::fill_volume(const Backup& backup, RestoreResult& result) {
   const json holder = make_restore_holder();
   json attach_body = holder;
   attach_body["restoring_from"] = backup.format_id();
+  if (!backup.manifest->source().wrapped_key().empty()) {
+    attach_body["ciphertext"] = true;
+  } else if (result.volume.value("is_encrypted", false)) {
+    attach_body["public_key"] = sealing_key_.format_public_key();
+  }
   BULKHEAD_ASSIGN_OR_RETURN(attachment, api_.call({"POST", target + "/attach", attach_body}));
-  BULKHEAD_ASSIGN_OR_RETURN(device, open_attached_device(attachment.dump(), credentials_));
+  BULKHEAD_ASSIGN_OR_RETURN(device,
+                            open_attached_device(attachment.dump(), credentials_, sealing_key_));
   const Result<std::uint64_t> downloaded_bytes =
       restore_backup(backup, *device, result.is_resumed, transfer_);
   device.reset();

@@ -6,6 +6,7 @@
 
 #include "api_client/api_client.h"
 #include "backup/creation.h"
+#include "encryption/sealing.h"
 #include "security/pki.h"
 
 namespace bulkhead::backup {
@@ -16,6 +17,7 @@ struct RestoreTarget {
   std::string tenant;  // Empty for the tenant of the backup.
   // If it is absent, the volume has the layout of the backup's source.
   std::optional<std::uint64_t> segment_size;
+  bool requires_encryption = false;  // A backup of an encrypted volume stays encrypted anyway.
 };
 
 struct RestoreResult {
@@ -56,6 +58,7 @@ class BackupClient {
   TlsFiles credentials_;
   TransferOptions transfer_;
   std::string request_id_;
+  SealingKey sealing_key_;  // For the restore of plaintext into an encrypted volume.
 };
 
 }  // namespace bulkhead::backup

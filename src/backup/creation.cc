@@ -259,7 +259,7 @@ class BackupWriter {
 
   Status write_manifest(const std::string& suffix, Stage stage,
                         const pb::BackupManifest& manifest) {
-    return upload_object(series_.get_record_key(suffix, stage), format_manifest(manifest));
+    return count_upload(series_.write_manifest(suffix, stage, manifest));
   }
 
   Status upload_object(const std::string& key, std::string_view content) {

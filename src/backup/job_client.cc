@@ -30,6 +30,7 @@ ApiRequest make_api_request(const std::string& store_name, const pb::BackupReque
       body.update({{"zone", request.zone()}, {"name", request.volume_name()}});
       if (request.has_segment_size_bytes())
         body["segment_size_bytes"] = request.segment_size_bytes();
+      if (request.requires_encryption()) body["encrypt"] = true;
       return {"POST", backup + "/restore" + query, body};
     case pb::BackupRequest::DELETE:
       return {"DELETE", backup + query};

@@ -18,7 +18,6 @@ using namespace std::string_view_literals;
 constexpr std::string_view kObjectMagic =
     "\x50\x2a\x4d\x18\x2c\0\0\0"
     "BULKHEAD"sv;
-constexpr std::uint32_t kObjectVersion = 1;
 constexpr int kCompressionLevel = 1;
 constexpr std::string_view kTrailerMagic = "\x51\x2a\x4d\x18";
 constexpr std::size_t kTrailerHeaderSize = kTrailerMagic.size() + sizeof(std::uint32_t);
@@ -50,9 +49,10 @@ Status make_damage_error(std::string_view key, std::string_view cause) {
 
 }  // namespace
 
-std::string make_object_header(std::string_view key, std::string_view content) {
+std::string make_object_header(std::string_view key, std::string_view content,
+                               ObjectVersion version) {
   return std::string(kObjectMagic)
-      .append(encode_little_u32(kObjectVersion))
+      .append(encode_little_u32(static_cast<std::uint32_t>(version)))
       .append(compute_sha256(std::string(key) + compute_sha256(content)));
 }
 
@@ -60,10 +60,10 @@ std::size_t get_max_object_size(std::size_t content_size) {
   return kObjectHeaderSize + ZSTD_compressBound(content_size);
 }
 
-std::string encode_object(std::string_view key, std::string_view content) {
+std::string encode_object(std::string_view key, std::string_view content, ObjectVersion version) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
-  std::string object = make_object_header(key, content);
+  std::string object = make_object_header(key, content, version);
   object.resize(get_max_object_size(content.size()));
   const std::size_t size = ZSTD_compressCCtx(context.get(), &object[kObjectHeaderSize],
                                              object.size() - kObjectHeaderSize, content.data(),
@@ -95,13 +95,13 @@ Result<std::string> decode_object(std::string_view key, std::string_view object,
   if (object.size() < kObjectHeaderSize || !object.starts_with(kObjectMagic)) {
     return make_damage_error(key, "its header is invalid");
   }
-  const std::uint32_t version = boost::endian::load_little_u32(
-      reinterpret_cast<const unsigned char*>(&object[kObjectMagic.size()]));
-  if (version != kObjectVersion) {
+  const ObjectVersion version{boost::endian::load_little_u32(
+      reinterpret_cast<const unsigned char*>(&object[kObjectMagic.size()]))};
+  if (version != ObjectVersion::kBasic && version != ObjectVersion::kEncryptedManifest) {
     return make_error(StatusCode::kUnimplemented,
-                      "object {} has format version {}, and this program reads only version "
-                      "{}\nUse the release that wrote it, or a later one.",
-                      key, version, kObjectVersion);
+                      "object {} has format version {}, and this program reads only versions 1 "
+                      "and 2\nUse the release that wrote it, or a later one.",
+                      key, static_cast<std::uint32_t>(version));
   }
   const std::string_view frame = object.substr(kObjectHeaderSize);
   // Its error values are above every size.
@@ -110,7 +110,7 @@ Result<std::string> decode_object(std::string_view key, std::string_view object,
   std::string content(size, '\0');
   const std::size_t result = ZSTD_decompress(content.data(), size, frame.data(), frame.size());
   if (ZSTD_isError(result)) return make_damage_error(key, ZSTD_getErrorName(result));
-  if (!object.starts_with(make_object_header(key, content))) {
+  if (!object.starts_with(make_object_header(key, content, version))) {
     return make_damage_error(key, "its checksum does not match");
   }
   const std::string_view trailer = frame.substr(

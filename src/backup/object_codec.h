@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -13,15 +14,23 @@ namespace bulkhead::backup {
 
 inline constexpr std::size_t kObjectHeaderSize = 52;
 
-std::string encode_object(std::string_view key, std::string_view content);
+// The versions have the same encoding.
+enum class ObjectVersion : std::uint32_t {
+  kBasic = 1,
+  kEncryptedManifest = 2,  // Release 0.4.0 would restore the ciphertext as plaintext.
+};
+
+std::string encode_object(std::string_view key, std::string_view content,
+                          ObjectVersion version = ObjectVersion::kBasic);
 // `content` has whole blocks. The result is within get_max_object_size(), like any object.
 std::string encode_pack(std::string_view key, std::string_view content);
 // Fails with DATA_LOSS, or with UNIMPLEMENTED for an unknown version.
 Result<std::string> decode_object(std::string_view key, std::string_view object,
                                   std::size_t max_content_size);
 
-// The first kObjectHeaderSize bytes of encode_object(key, content).
-std::string make_object_header(std::string_view key, std::string_view content);
+// The first kObjectHeaderSize bytes of encode_object(key, content, version).
+std::string make_object_header(std::string_view key, std::string_view content,
+                               ObjectVersion version = ObjectVersion::kBasic);
 std::size_t get_max_object_size(std::size_t content_size);
 
 std::size_t get_pack_trailer_size(std::size_t content_size);

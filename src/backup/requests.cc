@@ -35,6 +35,9 @@ json render_backup(const Backup& backup) {
        {"snapshot_created_at", manifest.source().snapshot_created_at()},
        {"created_at", format_wall_time(WallTime(created_at))},
        {"size_bytes", manifest.source().size_bytes()},
+       {"is_encrypted", !manifest.source().wrapped_key().empty()},
+       {"wrapped_key",
+        manifest.source().wrapped_key().empty() ? json() : json(manifest.source().wrapped_key())},
        {"data_bytes", count_data_bytes(manifest)},
        {"changed_bytes", count_owned_bytes(manifest, backup.suffix)},
        {"base_id",
@@ -103,6 +106,7 @@ class RequestRunner {
   Result<json> restore_volume(const Backup& backup) {
     RestoreTarget target{request_.zone(), request_.volume_name(), request_.tenant()};
     if (request_.has_segment_size_bytes()) target.segment_size = request_.segment_size_bytes();
+    target.requires_encryption = request_.requires_encryption();
     BULKHEAD_ASSIGN_OR_RETURN(restored, make_client().restore_volume(backup, target));
     json result = restored.volume;
     result.update({{"backup_id", backup.format_id()},

@@ -125,6 +125,15 @@ Result<std::pair<std::string, std::string>> Series::read_object(
   return std::pair(object.substr(0, kObjectHeaderSize), std::move(content));
 }
 
+Result<std::uint64_t> Series::write_manifest(const std::string& suffix, Stage stage,
+                                             const pb::BackupManifest& manifest) const {
+  const std::string key = get_record_key(suffix, stage);
+  const ObjectVersion version = manifest.source().wrapped_key().empty()
+                                    ? ObjectVersion::kBasic
+                                    : ObjectVersion::kEncryptedManifest;
+  return put_encoded_object(key, encode_object(key, format_manifest(manifest), version));
+}
+
 Result<std::uint64_t> Series::write_object(const std::string& key, std::string_view content) const {
   return put_encoded_object(key, encode_object(key, content));
 }

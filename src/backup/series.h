@@ -69,6 +69,8 @@ class Series {
   // Both return the stored size.
   [[nodiscard]] Result<std::uint64_t> write_pack(const std::string& key,
                                                  std::string_view content) const;
+  [[nodiscard]] Result<std::uint64_t> write_manifest(const std::string& suffix, Stage stage,
+                                                     const pb::BackupManifest& manifest) const;
   [[nodiscard]] Result<std::uint64_t> write_object(const std::string& key,
                                                    std::string_view content) const;
   [[nodiscard]] Status remove_object(const std::string& key) const;

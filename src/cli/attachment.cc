@@ -28,10 +28,21 @@ Result<std::unique_ptr<AgentClient>> connect_to_agent(const CliSession& session)
   return std::make_unique<AgentClient>(session.api.get_loop(), session.config.agent_socket);
 }
 
+// Only an encrypted volume's call has the key, because an API of 0.4.0 refuses the field.
+Result<json> make_key_fields(AgentClient& agent, const json& volume) {
+  if (!volume.value("is_encrypted", false)) return json::object();
+  const Result<std::string> key = agent.get_public_key();
+  if (key.ok()) return json::object({{"public_key", *key}});
+  if (!absl::IsUnimplemented(key.status())) return key.status();
+  return make_error(StatusCode::kFailedPrecondition,
+                    "volume {} is encrypted\nUpgrade this host's agent.",
+                    get_qualified_name(volume));
+}
+
 // `suffix` is "/attach", "/detach" or "/hand-back".
 Result<json> call_for_agent(const CliSession& session, const json& volume, std::string_view suffix,
-                            const AgentIdentity& identity) {
-  json body{{"host", identity.host}};
+                            const AgentIdentity& identity, json body = json::object()) {
+  body["host"] = identity.host;
   if (!identity.agent_id.empty()) body["agent_id"] = identity.agent_id;
   const bool is_migration = suffix == "/attach" && session.arguments.has("--migrate");
   if (is_migration) body["migrate"] = true;
@@ -39,6 +50,8 @@ Result<json> call_for_agent(const CliSession& session, const json& volume, std::
   if (is_migration || suffix == "/hand-back" || is_migrating(volume)) return reply;
   // A forced detach would abandon the restore.
   if (suffix == "/attach" && volume.value("restoring_from", json()).is_string()) return reply;
+  // The conflict may concern the volume's key.
+  if (volume.value("is_encrypted", false) && !volume.at("attached_host").is_string()) return reply;
   return add_remedy(
       std::move(reply), StatusCode::kFailedPrecondition,
       fmt::format("Run `bulkhead volume detach {}` on that host. If the host is dead, run it here "
@@ -81,7 +94,8 @@ Status check_ublk_support(const CliSession& session) {
 
 Result<ExportedVolume> attach_to_agent(const CliSession& session, AgentClient& agent,
                                        const AgentIdentity& identity, const json& volume) {
-  const Result<json> attachment = call_for_agent(session, volume, "/attach", identity);
+  BULKHEAD_ASSIGN_OR_RETURN(key_fields, make_key_fields(agent, volume));
+  const Result<json> attachment = call_for_agent(session, volume, "/attach", identity, key_fields);
   // The API cannot recognize a holder that attached without an id or has been renamed.
   const std::string holder_id =
       volume.contains("attached_agent_id") ? format_field(volume, "attached_agent_id") : "";
@@ -179,7 +193,11 @@ Status attach_snapshot(const CliSession& session) {
                             resolve_snapshot(session, session.arguments.get_text("NAME")));
   BULKHEAD_ASSIGN_OR_RETURN(agent, connect_to_agent(session));
   BULKHEAD_ASSIGN_OR_RETURN(identity, agent->get_identity());
-  BULKHEAD_ASSIGN_OR_RETURN(attachment, fetch_snapshot_attachment(session, snapshot));
+  BULKHEAD_ASSIGN_OR_RETURN(body, make_key_fields(*agent, snapshot.volume));
+  BULKHEAD_ASSIGN_OR_RETURN(
+      attachment,
+      session.api.call(
+          {"POST", get_volume_target(snapshot.volume) + snapshot.get_suffix() + "/attach", body}));
   BULKHEAD_ASSIGN_OR_RETURN(exported,
                             agent->add_attachment(attachment.dump(), get_protocol_name(session)));
   return print_export(session, exported, identity, attachment);
@@ -283,7 +301,10 @@ Status hand_back_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(result, call_for_agent(session, volume, "/hand-back", identity));
   // An agent that has missed the handover would fail the next write.
   BULKHEAD_ASSIGN_OR_RETURN(exported, find_export(*agent, result));
-  if (exported) {
+  if (exported && result.value("is_encrypted", false)) {
+    // An attach call would depend on the key service.
+    BULKHEAD_RETURN_IF_ERROR(agent->refresh_attachment(*exported));
+  } else if (exported) {
     // The API cannot recognize a holder that attached without an id or has been renamed.
     const Result<json> attachment = call_for_agent(session, result, "/attach", identity);
     if (absl::IsFailedPrecondition(attachment.status())) {

@@ -107,6 +107,7 @@ Result<pb::BackupRequest> make_backup_request(BackupAction action, const Argumen
   } else if (action == pb::BackupRequest::RESTORE) {
     request.set_zone(session->get_zone());
     request.set_volume_name(arguments.get_text("--name"));
+    request.set_requires_encryption(arguments.has("--encrypt"));
     std::optional<std::uint64_t> segment_size;
     BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--segment-size", parse_size, segment_size));
     if (segment_size) request.set_segment_size_bytes(*segment_size);
@@ -257,6 +258,7 @@ CommandList list_backup_commands() {
             {"--name", kRequired, "NAME", "Of the new volume"},
             make_zone_parameter(),
             {"--segment-size", kOptional, "SIZE", "0 for one pair (default: that of the source)"},
+            {"--encrypt", kFlag, "", "Encrypt the volume, also if the backup is plaintext"},
             {"--tenant", kOptional, "TENANT", "As an operator, its owner (default: the backup's)"},
             rate,
             threads,

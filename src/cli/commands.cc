@@ -9,7 +9,7 @@ CommandList list_all_commands() {
         list_snapshot_commands(), list_backup_commands(), list_backup_job_commands(),
         list_status_commands(), list_activity_commands(), list_recovery_commands(),
         list_server_commands(), list_maintenance_commands(), list_layout_commands(),
-        list_rebuild_commands(), list_token_commands()}},
+        list_encryption_commands(), list_rebuild_commands(), list_token_commands()}},
       {"Set up a region",
        {list_dev_commands(), list_region_commands(), list_disk_commands(), list_etcd_commands(),
         list_completion_commands()}},

@@ -19,6 +19,7 @@ CommandList list_status_commands();
 CommandList list_server_commands();
 CommandList list_maintenance_commands();
 CommandList list_layout_commands();
+CommandList list_encryption_commands();
 CommandList list_etcd_commands();
 CommandList list_rebuild_commands();
 CommandList list_token_commands();

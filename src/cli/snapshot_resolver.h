@@ -27,10 +27,4 @@ inline Result<SnapshotReference> resolve_snapshot(const CliSession& session,
   return SnapshotReference{std::move(volume), text.substr(separator + 1)};
 }
 
-inline Result<nlohmann::json> fetch_snapshot_attachment(const CliSession& session,
-                                                        const SnapshotReference& snapshot) {
-  return session.api.call(
-      {"POST", get_volume_target(snapshot.volume) + snapshot.get_suffix() + "/attach"});
-}
-
 }  // namespace bulkhead

@@ -4,6 +4,7 @@
 
 #include "cli/attachment.h"
 #include "cli/commands.h"
+#include "cli/encryption_commands.h"
 #include "cli/lifecycle_commands.h"
 #include "cli/output.h"
 #include "cli/snapshot_resolver.h"
@@ -11,6 +12,7 @@
 #include "cli/volume_view.h"
 #include "common/units.h"
 #include "common/volume_id.h"
+#include "encryption/wrapped_key.h"
 #include "protocol/segment_layout.h"
 #include "server/replica_export.h"
 
@@ -77,6 +79,7 @@ Status create_volume(const CliSession& session) {
         apply_label_assignments(arguments.get_list("--label"), body["labels"]));
   }
   if (arguments.has("--protect")) body["is_protected"] = true;
+  if (arguments.has("--encrypt")) body["encrypt"] = true;
   if (arguments.has("--standby")) body["standby"] = arguments.get_text("--standby");
   if (arguments.has("--spread-group")) body["spread_group"] = arguments.get_text("--spread-group");
   BULKHEAD_ASSIGN_OR_RETURN(
@@ -159,10 +162,15 @@ Status export_volume(const Arguments& arguments) {
       arguments.parse_into("--epoch", parse_copy_number<Epoch>, selector.epoch));
   BULKHEAD_RETURN_IF_ERROR(
       arguments.parse_into("--last-sequence", parse_copy_number<Sequence>, selector.last_sequence));
+  json wrapped_key;
+  const auto open_cipher = [&](EventLoop& loop, const pb::VolumeConfig& config) {
+    wrapped_key = format_wrapped_key(config.wrapped_key());
+    return open_export_cipher(arguments, loop, config);
+  };
   BULKHEAD_ASSIGN_OR_RETURN(
       summary, export_replica(arguments.get_text("--disk"),
                               get_pair_id(id.number + segment_index.value_or(0)), image,
-                              segment_index, selector));
+                              segment_index, selector, open_cipher));
   for (const std::string& options : summary.other_copies)
     print_note("warning: the disk has another copy of the volume; export it with " + options);
   if (summary.outdated_reason.empty()) {
@@ -177,6 +185,7 @@ Status export_volume(const Arguments& arguments) {
        {"epoch", std::uint64_t{summary.epoch}},
        {"last_sequence", std::uint64_t{summary.last_sequence}},
        {"may_be_outdated", !summary.outdated_reason.empty() || !summary.metadata_losses.empty()},
+       {"wrapped_key", wrapped_key},
        {"metadata_losses", summary.metadata_losses},
        {"bad_block_offsets", summary.bad_blocks}},
       fmt::format("Wrote {} ({}, of which {} is data), as of epoch {} and sequence {}.", image,
@@ -248,6 +257,7 @@ CommandList list_volume_commands() {
                          bandwidth,
                          {"--label", kRepeated, "KEY=VALUE", "Up to 16"},
                          {"--protect", kFlag, "", "Refuse its deletion"},
+                         {"--encrypt", kFlag, "", "Encrypt it on the host that attaches it"},
                          {"--segment-size", kOptional, "SIZE",
                           "A pair per range, such as 64GiB; P2 and P3 then hold for each"},
                          {"--standby", kOptional, "auto|reserved|off",
@@ -329,6 +339,10 @@ CommandList list_volume_commands() {
         {"--set-aside", kFlag, "", "The copy that the server has set aside, not its replica"},
         {"--epoch", kOptional, "NUMBER", "Of the copy to export; see `volume explain`"},
         {"--last-sequence", kOptional, "NUMBER", "Of the copy to export; see `volume explain`"},
+        {"--key-file", kOptional, "FILE", "Decrypt an encrypted volume with these wrapping keys"},
+        {"--api-config", kOptional, "FILE",
+         "Decrypt it with the key providers of this API instance"},
+        {"--ciphertext", kFlag, "", "Do not decrypt it"},
         {"--output", kRequired, "FILE", "The image, which must not exist"}},
        export_volume},
   };

@@ -5,6 +5,7 @@
 
 #include "cli/output.h"
 #include "cli/recovery_view.h"
+#include "encryption/wrapped_key.h"
 
 namespace bulkhead {
 namespace {
@@ -149,6 +150,12 @@ std::string format_kept_copies(const json& volume, const json& copies) {
              is_segmented(volume) ? "SERVER --segment INDEX" : format_field(*newest, "server"));
 }
 
+// Empty for a plaintext volume.
+std::string format_encryption(const json& volume) {
+  const Result<pb::WrappedKey> key = parse_wrapped_key(format_field(volume, "wrapped_key"));
+  return key.ok() ? "yes, under wrapping key " + format_wrapping_key(*key) : "";
+}
+
 std::string format_attached_hosts(const json& volume) {
   std::string host = format_field(volume, "attached_host");
   const json migration = volume.value("migration", json());
@@ -225,6 +232,7 @@ std::string format_volume(const json& volume) {
        {"Attached to", format_attached_hosts(volume)},
        {"Labels", format_labels(volume.value("labels", json::object()))},
        {"Protected", volume.value("is_protected", false) ? "yes" : "no"},
+       {"Encrypted", format_encryption(volume)},
        {"Restoring from", format_field(volume, "restoring_from")},
        {"Pending", format_operations(volume)},
        {"Limits", format_limits(volume.at("limits"))},
@@ -257,6 +265,12 @@ std::string format_explanation(const json& explanation) {
         "  bulkhead volume set-limits {} --iops COUNT --bandwidth RATE\n",
         format_limits(volume.at("limits")), 1000 * activity.value("throttled_seconds", 0.0),
         format_field(volume, "id"));
+  }
+  if (const json error = explanation.value("key_service_error", json()); error.is_object()) {
+    text += fmt::format(
+        "An attach waits for the key service, whose last call has failed: {}.\n"
+        "An existing attachment does not need it.\n",
+        format_field(error, "cause"));
   }
   if (volume.value("is_waiting_for_disk_space", false)) {
     text += fmt::format(

@@ -1,5 +1,5 @@
 bulkhead_add_component(client
-  DEPENDS bulkhead_protocol absl::inlined_vector
+  DEPENDS bulkhead_encryption absl::inlined_vector
   TEST_DEPENDS bulkhead_sim)
 
 if(BUILD_TESTING)

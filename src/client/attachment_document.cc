@@ -6,14 +6,13 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "encryption/sealing.h"
 #include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 2;
-// Release 0.4.0 refuses it, and would otherwise serve NBD on the socket of another protocol.
-constexpr std::uint32_t kProtocolFormatVersion = 4;
 constexpr std::size_t kMaxIdLength = 128;
 
 // Returns the name of the first field that is missing or invalid, or an empty string.
@@ -50,7 +49,8 @@ std::string_view find_invalid_field(const pb::AttachmentDocument& document) {
 
 }  // namespace
 
-Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json) {
+Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json,
+                                                         const SealingKey* sealing_key) {
   pb::AttachmentDocument document;
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;
@@ -61,11 +61,19 @@ Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json) 
         "the attachment is not JSON of the Attachment schema; pass the API's attach reply "
         "unchanged");
   }
-  if (document.format_version() > kProtocolFormatVersion) {
+  if (document.format_version() > kNewestAttachmentVersion) {
     return make_error(StatusCode::kInvalidArgument,
                       "the attachment has format_version {}, but this program reads only {}; "
                       "upgrade it",
-                      document.format_version(), kProtocolFormatVersion);
+                      document.format_version(), kNewestAttachmentVersion);
+  }
+  if (!document.sealed_document().empty()) {
+    if (sealing_key == nullptr) {
+      return absl::FailedPreconditionError(
+          "the attachment is sealed; pass it to the agent whose public_key the attach call had");
+    }
+    BULKHEAD_ASSIGN_OR_RETURN(content, sealing_key->open_message(document.sealed_document()));
+    return parse_attachment_document(content);
   }
   if (const std::string_view field = find_invalid_field(document); !field.empty()) {
     return make_error(StatusCode::kInvalidArgument,
@@ -76,13 +84,17 @@ Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json) 
   return document;
 }
 
+bool is_usable_by_previous_release(const pb::AttachmentDocument& document) {
+  return document.protocol() == pb::AttachmentDocument::NBD && document.sealed_key().empty() &&
+         !document.is_ciphertext();
+}
+
 std::string format_attachment_document(pb::AttachmentDocument document) {
   document.set_format_version(document.config().has_layout() || document.snapshot_id() != 0
                                   ? kExtendedAttachmentVersion
                                   : kFormatVersion);
-  if (document.protocol() != pb::AttachmentDocument::NBD) {
-    document.set_format_version(kProtocolFormatVersion);
-  }
+  if (!is_usable_by_previous_release(document))
+    document.set_format_version(kNewestAttachmentVersion);
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
   std::string json;
@@ -118,7 +130,9 @@ VolumeAttachment to_volume_attachment(const pb::AttachmentDocument& document) {
           .controllers = {document.controllers().begin(), document.controllers().end()},
           .config = document.config(),
           .segments = {document.segments().begin(), document.segments().end()},
-          .snapshot_id = document.snapshot_id()};
+          .snapshot_id = document.snapshot_id(),
+          .sealed_key = document.sealed_key(),
+          .is_ciphertext = document.is_ciphertext()};
 }
 
 }  // namespace bulkhead

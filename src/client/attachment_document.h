@@ -9,7 +9,10 @@
 namespace bulkhead {
 
 // Parses and validates the JSON reply of the API's attach call. The `id` is safe as a file name.
-Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json);
+// `sealing_key` opens a reply that is sealed as a whole. A `sealed_key` stays sealed.
+Result<pb::AttachmentDocument> parse_attachment_document(std::string_view json,
+                                                         const SealingKey* sealing_key = nullptr);
+bool is_usable_by_previous_release(const pb::AttachmentDocument& document);
 // The result holds the attachment secret.
 std::string format_attachment_document(pb::AttachmentDocument document);
 

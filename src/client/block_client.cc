@@ -11,6 +11,7 @@
 #include "client/segmented_volume.h"
 #include "client/snapshot_channel.h"
 #include "client/snapshot_volume.h"
+#include "client/volume_cipher.h"
 #include "client/volume_session.h"
 
 namespace bulkhead {
@@ -36,11 +37,13 @@ ByteRange remove_prefix(ByteRange range, std::uint64_t length) {
 class SplittingVolume final : public ResumableVolume {
  public:
   SplittingVolume(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers,
-                  SegmentGroup* group)
+                  SegmentGroup* group, Result<BlockCipher> cipher)
       : session_(context, std::move(attachment), std::move(handlers), group),
         config_check_(context.runtime),
         deferred_(context.runtime) {
     config_check_.add_session(session_);
+    cipher.ok() ? session_.get_queue().set_cipher(*std::move(cipher))
+                : session_.end_attachment(cipher.status());
   }
 
   void read(ByteRange range, ReadCallback on_done) override {
@@ -214,12 +217,17 @@ class SplittingVolume final : public ResumableVolume {
 };
 
 std::unique_ptr<ResumableVolume> open_pair(ClientContext& context, VolumeAttachment attachment,
-                                           VolumeHandlers handlers, SegmentGroup* group) {
+                                           VolumeHandlers handlers, SegmentGroup* group,
+                                           Result<BlockCipher> cipher) {
+  if (const pb::VolumeConfig& config = attachment.config; cipher.ok() && config.has_layout()) {
+    cipher = cipher->make_segment_cipher(get_segment_index(config) *
+                                         config.layout().segment_size_bytes());
+  }
   if (attachment.snapshot_id != 0) {
-    return open_snapshot(context, std::move(attachment), std::move(handlers), group);
+    return open_snapshot(context, std::move(attachment), std::move(handlers), group, cipher);
   }
   return std::make_unique<SplittingVolume>(context, std::move(attachment), std::move(handlers),
-                                           group);
+                                           group, std::move(cipher));
 }
 
 }  // namespace
@@ -228,6 +236,10 @@ BlockClient::BlockClient(Runtime& runtime, Network& network, std::uint64_t lock_
     : context_(std::make_unique<ClientContext>(runtime, network, lock_id)) {}
 
 BlockClient::~BlockClient() = default;
+
+void BlockClient::set_sealing_key(const SealingKey& key) {
+  sealing_key_ = std::make_unique<SealingKey>(key);
+}
 
 void BlockClient::add_controllers(const std::string& zone,
                                   const std::vector<std::string>& addresses) {
@@ -255,12 +267,15 @@ StallSummary BlockClient::summarize_stalls() const {
 
 std::unique_ptr<ResumableVolume> BlockClient::open_volume(VolumeAttachment attachment,
                                                           VolumeHandlers handlers) {
+  const Result<BlockCipher> cipher = open_volume_cipher(attachment, sealing_key_.get());
   if (!attachment.config.has_layout())
-    return open_pair(*context_, std::move(attachment), std::move(handlers), nullptr);
+    return open_pair(*context_, std::move(attachment), std::move(handlers), nullptr, cipher);
   return std::make_unique<SegmentedVolume>(
       context_->runtime, std::move(attachment), std::move(handlers),
-      [this](VolumeAttachment segment, VolumeHandlers segment_handlers, SegmentGroup& group) {
-        return open_pair(*context_, std::move(segment), std::move(segment_handlers), &group);
+      [this, cipher](VolumeAttachment segment, VolumeHandlers segment_handlers,
+                     SegmentGroup& group) {
+        return open_pair(*context_, std::move(segment), std::move(segment_handlers), &group,
+                         cipher);
       });
 }
 

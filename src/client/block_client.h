@@ -19,6 +19,7 @@ class SavedVolume;
 }
 class PayloadReader;
 class PayloadWriter;
+class SealingKey;
 
 // The result of an attach call: all that a client needs to reach the volume.
 struct VolumeAttachment {
@@ -31,6 +32,10 @@ struct VolumeAttachment {
   std::vector<pb::VolumeConfig> segments{};
   // If it is not 0, `config` has the size and the secret of this snapshot, which is opened instead.
   std::uint64_t snapshot_id = 0;
+  // An encrypted volume needs one of these two. Its data key, sealed to the client's SealingKey:
+  std::string sealed_key{};
+  // The caller moves whole blocks of ciphertext, as a backup does.
+  bool is_ciphertext = false;
 };
 
 struct BlockStatus {
@@ -159,8 +164,12 @@ class BlockClient {
   BlockClient(Runtime& runtime, Network& network, std::uint64_t lock_id = 0);
   ~BlockClient();
 
+  // For the `sealed_key` of the volumes that are opened from now on.
+  void set_sealing_key(const SealingKey& key);
+
   // Sends nothing before the first request. An attachment must be open in only one place at a
-  // time, because a partial block is written by read-modify-write.
+  // time, because a partial block is written by read-modify-write. If an encrypted volume's key is
+  // missing or wrong, its attachment counts as ended; unseal_data_key() tells that in advance.
   std::unique_ptr<ResumableVolume> open_volume(VolumeAttachment attachment,
                                                VolumeHandlers handlers = {});
 
@@ -172,6 +181,7 @@ class BlockClient {
 
  private:
   std::unique_ptr<ClientContext> context_;
+  std::unique_ptr<SealingKey> sealing_key_;
 };
 
 }  // namespace bulkhead

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/attachment_document.h"
+#include "client/volume_cipher.h"
 #include "io/tcp_network.h"
 #include "io/wait_for_value.h"
 
@@ -23,13 +24,16 @@ Result<std::shared_ptr<TlsContext>> load_agent_tls(const TlsFiles& credentials) 
 }
 
 Result<std::unique_ptr<BlockingVolume>> BlockingVolume::open(std::string_view attachment_json,
-                                                             const TlsFiles& credentials) {
-  BULKHEAD_ASSIGN_OR_RETURN(document, parse_attachment_document(attachment_json));
+                                                             const TlsFiles& credentials,
+                                                             const SealingKey* sealing_key) {
+  BULKHEAD_ASSIGN_OR_RETURN(document, parse_attachment_document(attachment_json, sealing_key));
+  BULKHEAD_RETURN_IF_ERROR(unseal_data_key(to_volume_attachment(document), sealing_key).status());
   BULKHEAD_ASSIGN_OR_RETURN(tls, load_agent_tls(credentials));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
   auto volume = std::make_unique<BlockingVolume>();
   volume->network_ = create_tcp_network(*loop, tls, Encryption::kBetweenMachines);
   volume->client_ = std::make_unique<BlockClient>(*loop, *volume->network_);
+  if (sealing_key != nullptr) volume->client_->set_sealing_key(*sealing_key);
   volume->volume_ = volume->client_->open_volume(to_volume_attachment(document));
   volume->loop_ = std::move(loop);
   return volume;

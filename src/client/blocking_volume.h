@@ -20,9 +20,11 @@ Result<std::shared_ptr<TlsContext>> load_agent_tls(const TlsFiles& credentials);
 // completed, through any failover. Use it from one thread at a time.
 class BlockingVolume {
  public:
-  // `attachment_json` is the API's attach reply, and `credentials` are those of an agent.
+  // `attachment_json` is the API's attach reply, and `credentials` are those of an agent. An
+  // encrypted volume needs the `sealing_key` whose public key the attach call had.
   static Result<std::unique_ptr<BlockingVolume>> open(std::string_view attachment_json,
-                                                      const TlsFiles& credentials);
+                                                      const TlsFiles& credentials,
+                                                      const SealingKey* sealing_key = nullptr);
   // Waits up to 1 s to settle the volume; see AttachedVolume::settle_requests.
   ~BlockingVolume();
 

@@ -269,7 +269,7 @@ std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id, bo
     if (!was_sent && operation->window_index == kWrites) ++sent_write_count_;
     return Request{.kind = operation->kind,
                    .range = operation->range,
-                   .payload = operation->data,
+                   .payload = cipher_.encrypt_blocks(operation->range.offset, operation->data),
                    .is_base_read = operation->is_claim,
                    .is_probe = operation->is_probe};
   }
@@ -282,9 +282,12 @@ bool IoQueue::handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
   if (found == in_flight_by_id_.end()) return true;
   const auto operation = found->second;
   const Status status = reply.has_error() ? to_status(reply.error()) : Status();
+  Buffer data;
   if (status.ok()) {
-    const bool is_read = operation->kind == pb::IoRequest::READ || operation->needs_base_read();
-    if (is_read && payload.size() != operation->range.length) return false;
+    if (operation->kind == pb::IoRequest::READ || operation->needs_base_read()) {
+      if (payload.size() != operation->range.length) return false;
+      data = cipher_.decrypt_blocks(operation->range.offset, payload);
+    }
     const bool is_block_status = operation->kind == pb::IoRequest::BLOCK_STATUS;
     if (is_block_status && reply.described_length() < kBlockSize) return false;
   }
@@ -292,7 +295,7 @@ bool IoQueue::handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
   release_window(*operation);
 
   if (status.ok() && operation->needs_base_read()) {
-    operation->data = payload;
+    operation->data = std::move(data);
     operation->has_base_data = true;
     operation->request_id = 0;
     OperationList& ready = windows_[kWrites].ready;
@@ -310,7 +313,7 @@ bool IoQueue::handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
   auto completions = std::move(operation->completions);
   in_flight_.erase(operation);
   --operation_count_;
-  for (Completion& completion : completions) completion(status, reply, payload);
+  for (Completion& completion : completions) completion(status, reply, data);
   pass_barriers();
   return true;
 }

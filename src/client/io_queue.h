@@ -14,6 +14,7 @@
 #include "common/injected_bug.h"
 #include "common/status.h"
 #include "common/types.h"
+#include "encryption/block_cipher.h"
 #include "protocol/data.pb.h"
 #include "protocol/payload_file.h"
 
@@ -38,6 +39,9 @@ class IoQueue {
     std::uint64_t claim_unix_nanoseconds = 0;
     Duration throttled_wait{};
   };
+
+  // Operations hold plaintext. Only the payloads of requests and replies pass through `cipher`.
+  void set_cipher(BlockCipher cipher) { cipher_ = std::move(cipher); }
 
   // Ranges are whole blocks, and at most kMaxIoSize for reads and writes.
   void push_read(ByteRange range, Completion completion);
@@ -180,6 +184,7 @@ class IoQueue {
   void release_blocks(Handle write);
   void pass_barriers();
 
+  BlockCipher cipher_;
   // The sums are the limits of a session in data.proto.
   std::array<Window, kWindowCount> windows_{{{512, 8 * kMiB}, {384, 16 * kMiB}, {128, 8 * kMiB}}};
   std::size_t next_window_index_ = kWrites;

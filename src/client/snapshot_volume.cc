@@ -20,13 +20,15 @@ std::uint64_t get_snapshot_size(const pb::VolumeConfig& config) {
 class SnapshotVolume final : public ResumableVolume {
  public:
   SnapshotVolume(ClientContext& context, VolumeAttachment attachment, VolumeHandlers handlers,
-                 SegmentGroup* group)
+                 SegmentGroup* group, const Result<BlockCipher>& cipher)
       : size_(get_snapshot_size(attachment.config)),
         own_limiter_(context.runtime),
         channel_(context, std::move(attachment), std::move(handlers),
                  group != nullptr ? group->get_limiter() : own_limiter_),
         deferred_(context.runtime),
-        group_(group) {
+        group_(group),
+        cipher_(cipher.value_or(BlockCipher())) {
+    if (!cipher.ok()) channel_.fail_requests(cipher.status());
     if (group == nullptr) return;
     group->add_end_handler([this](const Status& status) { channel_.end_attachment(status); });
   }
@@ -120,9 +122,10 @@ class SnapshotVolume final : public ResumableVolume {
               return read.joiner->complete_piece({});
             }
             if (const ByteRange used = intersect_ranges(read.range, piece); status.ok()) {
+              const Buffer plaintext = cipher_.decrypt_blocks(piece.offset, data);
               if (read.data->empty()) *read.data = Buffer::allocate(read.range.length);
               std::memcpy(read.data->data() + (used.offset - read.range.offset),
-                          data.data() + (used.offset - piece.offset), used.length);
+                          plaintext.data() + (used.offset - piece.offset), used.length);
             }
             read.joiner->complete_piece(status);
           });
@@ -138,14 +141,16 @@ class SnapshotVolume final : public ResumableVolume {
   SnapshotChannel channel_;
   DeferredCompletions deferred_;
   SegmentGroup* const group_;  // Null without segments.
+  const BlockCipher cipher_;
 };
 
 }  // namespace
 
 std::unique_ptr<ResumableVolume> open_snapshot(ClientContext& context, VolumeAttachment attachment,
-                                               VolumeHandlers handlers, SegmentGroup* group) {
+                                               VolumeHandlers handlers, SegmentGroup* group,
+                                               const Result<BlockCipher>& cipher) {
   return std::make_unique<SnapshotVolume>(context, std::move(attachment), std::move(handlers),
-                                          group);
+                                          group, cipher);
 }
 
 }  // namespace bulkhead

@@ -15,7 +15,8 @@ bool needs_operator(const pb::ControllerRequest& request) {
   return request.has_list_top_volumes() || (request.has_list_events() && !request.has_volume()) ||
          request.has_list_nodes() || request.has_remove_server() ||
          request.has_list_kept_copies() || request.has_promote_copy() ||
-         request.has_discard_copy() || request.has_set_default_layout() || request.has_witness();
+         request.has_discard_copy() || request.has_set_default_layout() || request.has_witness() ||
+         request.has_set_zone_encryption();
 }
 
 Status check_request(const pb::ControllerRequest& request, std::size_t size, Role role) {
@@ -38,7 +39,8 @@ bool is_order_independent(const pb::ControllerRequest& request) {
          request.has_locate_volume() || request.has_list_nodes() ||
          request.has_list_kept_copies() || request.has_list_events() ||
          request.has_list_top_volumes() || request.has_list_usage() ||
-         request.has_list_deleted_volumes() || request.has_sync_revocations();
+         request.has_list_deleted_volumes() || request.has_sync_revocations() ||
+         request.has_get_zone_encryption();
 }
 
 }  // namespace

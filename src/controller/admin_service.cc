@@ -12,6 +12,7 @@
 #include "controller/status/volume_queries.h"
 #include "controller/status/zone_views.h"
 #include "controller/volumes/deleted_volumes.h"
+#include "controller/volumes/encryption_rules.h"
 #include "controller/volumes/kept_copies.h"
 #include "controller/volumes/migration_rules.h"
 #include "controller/volumes/segment_rules.h"
@@ -89,6 +90,13 @@ void AdminService::handle_call(const AdminCallPointer& call) {
       return remove_server(call);
     case Request::kSetDefaultLayout:
       return set_default_layout(call);
+    case Request::kSetZoneEncryption:
+      return set_zone_encryption(call);
+    case Request::kGetZoneEncryption:
+      if (Status status = check_encryption_level(zone_); !status.ok())
+        return call->send_reply(status);
+      *reply.mutable_zone_encryption() = zone_.encryption;
+      break;
     case Request::kSyncRevocations:
       return synchronize_revocations(call);
     case Request::kGetVolume: {
@@ -172,7 +180,7 @@ void AdminService::create_volume(const AdminCallPointer& call) {
   }
   // A late server may hold a volume of this name, which a blank one would hide.
   if (zone_.may_lack_volumes()) return call->send_reply(make_unconfirmed_error(zone_));
-  Result<std::vector<CloneSource>> sources = list_clone_sources(request, *record);
+  Result<std::vector<CloneSource>> sources = plan_content(request, *record);
   if (!sources.ok()) return reply_after_confirmation(call, sources.status());
   const Reservation reservation{1, get_charged_size(*record, get_volume_size(*record)),
                                 record->has_layout() ? count_segments(record->layout()) - 1 : 0};
@@ -224,24 +232,30 @@ void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRe
   clones_.request_plan(call, std::move(sources), record, timeout, std::move(on_placed));
 }
 
-Result<std::vector<CloneSource>> AdminService::list_clone_sources(const Request& request,
-                                                                  pb::VolumeRecord& record) const {
-  if (!request.create_volume().has_source_volume()) return std::vector<CloneSource>();
+Result<std::vector<CloneSource>> AdminService::plan_content(const Request& request,
+                                                            pb::VolumeRecord& record) const {
+  const pb::CreateVolume& create = request.create_volume();
+  if (!create.has_source_volume()) {
+    BULKHEAD_RETURN_IF_ERROR(assign_wrapped_key(zone_, create, nullptr, record));
+    return std::vector<CloneSource>();
+  }
   Request lookup;
   lookup.set_tenant(request.tenant());
   lookup.set_is_operator(request.is_operator());
-  *lookup.mutable_volume() = request.create_volume().source_volume();
+  *lookup.mutable_volume() = create.source_volume();
   BULKHEAD_ASSIGN_OR_RETURN(source, find_volume(lookup));
   BULKHEAD_RETURN_IF_ERROR(check_snapshot_catalog(zone_, *source));
   BULKHEAD_RETURN_IF_ERROR(inherit_limit_ceilings(*source, request, record));
-  return plan_clone(zone_.volumes, *source, request.create_volume(), record);
+  BULKHEAD_RETURN_IF_ERROR(assign_wrapped_key(zone_, create, source, record));
+  return plan_clone(zone_.volumes, *source, create, record);
 }
 
 void AdminService::reply_with_snapshots(const AdminCallPointer& call) {
   const auto record = find_volume(call->get_request());
   if (!record.ok()) return reply_after_confirmation(call, record.status());
-  if (Status status = check_snapshot_catalog(zone_, **record); !status.ok())
-    return call->send_reply(status);
+  Status status = check_snapshot_catalog(zone_, **record);
+  status.Update(check_key_access(**record, call->get_request()));
+  if (!status.ok()) return call->send_reply(status);
   pb::ControllerReply reply;
   *reply.mutable_snapshot_list() = list_snapshots(zone_, **record, runtime_.get_wall_time());
   *reply.mutable_snapshot_list()->mutable_config() =
@@ -744,15 +758,24 @@ void AdminService::remove_server(const AdminCallPointer& call, bool is_known_to_
 
 void AdminService::set_default_layout(const AdminCallPointer& call) {
   const pb::DefaultLayout& layout = call->get_request().set_default_layout();
-  Status status = check_default_layout(layout);
-  if (status.ok() && std::exchange(is_storing_default_layout_, true)) {
-    status = absl::UnavailableError("another change of the default layout is under way: retry");
-  }
-  if (!status.ok()) return call->send_reply(status);
-  zone_.writer.write(Priority::kRequest, {kDefaultLayoutKey, layout.SerializeAsString()},
-                     [this, call, &layout] {
-                       is_storing_default_layout_ = false;
-                       zone_.default_layout = layout;
+  if (Status status = check_default_layout(layout); !status.ok()) return call->send_reply(status);
+  store_setting(call, kDefaultLayoutKey, layout, zone_.default_layout);
+}
+
+void AdminService::set_zone_encryption(const AdminCallPointer& call) {
+  if (Status status = check_encryption_level(zone_); !status.ok()) return call->send_reply(status);
+  store_setting(call, kEncryptionKey, call->get_request().set_zone_encryption(), zone_.encryption);
+}
+
+void AdminService::store_setting(const AdminCallPointer& call, const char* key,
+                                 const google::protobuf::Message& value,
+                                 google::protobuf::Message& setting) {
+  if (std::exchange(is_storing_setting_, true))
+    return call->send_reply(absl::UnavailableError("another setting is being changed: retry"));
+  zone_.writer.write(Priority::kRequest, {key, value.SerializeAsString()},
+                     [this, call, &value, &setting] {
+                       is_storing_setting_ = false;
+                       setting.CopyFrom(value);
                        call->send_reply(pb::ControllerReply());
                      });
 }

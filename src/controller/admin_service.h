@@ -40,9 +40,9 @@ class AdminService {
   void create_volume(const AdminCallPointer& call);
   void place_volume(const AdminCallPointer& call, const pb::VolumeRecord& record,
                     std::vector<CloneSource> sources, Reservation reservation);
-  // Empty unless the request is for a clone, whose `record` then gets the layout of its source.
-  Result<std::vector<CloneSource>> list_clone_sources(const pb::ControllerRequest& request,
-                                                      pb::VolumeRecord& record) const;
+  // Gives `record` its key, and a clone the layout of its source. Only a clone has sources.
+  Result<std::vector<CloneSource>> plan_content(const pb::ControllerRequest& request,
+                                                pb::VolumeRecord& record) const;
   void reply_with_snapshots(const AdminCallPointer& call);
   void finish_create(const AdminCall& call, Reservation reservation);
   void release_name(const VolumeName& name);
@@ -74,6 +74,10 @@ class AdminService {
   // `is_known_to_run` means that a node of the server has answered since the call arrived.
   void remove_server(const AdminCallPointer& call, bool is_known_to_run = false);
   void set_default_layout(const AdminCallPointer& call);
+  void set_zone_encryption(const AdminCallPointer& call);
+  // `value` is a part of the call's request. `setting` takes it once etcd has.
+  void store_setting(const AdminCallPointer& call, const char* key,
+                     const google::protobuf::Message& value, google::protobuf::Message& setting);
   void synchronize_revocations(const AdminCallPointer& call);
 
   [[nodiscard]] Result<const pb::VolumeRecord*> find_volume(
@@ -107,7 +111,7 @@ class AdminService {
   std::map<std::uint64_t, VolumeName> creating_names_;
   std::map<std::string, Reservation> reservations_;
   RecordWriteLimiter write_limiter_;
-  bool is_storing_default_layout_ = false;
+  bool is_storing_setting_ = false;
   CallbackScope scope_;
 };
 

@@ -6,6 +6,7 @@
 #include "common/parallel.h"
 #include "deployment/config_files.h"
 #include "deployment/prometheus_config.h"
+#include "encryption/key_file.h"
 #include "security/certificate.h"
 
 namespace bulkhead {
@@ -37,6 +38,32 @@ Status check_issuers_exist(const fs::path& directory, const RegionSpec& region) 
   return {};
 }
 
+// The loss of a wrapping key loses data, so no copy is replaced by a file without its current key.
+Status distribute_wrapping_keys(const fs::path& directory, const RegionSpec& region) {
+  const fs::path path = directory / kKeyFileName;
+  std::vector<fs::path> copy_paths;
+  for (const ProcessSpec* process : region.list_processes(Role::kApi))
+    copy_paths.push_back(get_config_path(directory, *process).parent_path() / kKeyFileName);
+  const Result<KeyFile> keys = KeyFile::load(path);
+  if (!absl::IsNotFound(keys.status())) BULKHEAD_RETURN_IF_ERROR(keys.status());
+  for (const fs::path& copy_path : copy_paths) {
+    if (!fs::exists(copy_path)) continue;
+    BULKHEAD_ASSIGN_OR_RETURN(copy, KeyFile::load(copy_path));
+    if (keys.ok() && keys->has_version(copy.get_current_version())) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} lacks the current wrapping key of {}\nCopy that file's lines into it.",
+                      path.string(), copy_path.string());
+  }
+  if (!keys.ok()) BULKHEAD_RETURN_IF_ERROR(KeyFile::add_key(path).status());
+  BULKHEAD_ASSIGN_OR_RETURN(content, read_secret_file(path));
+  for (const fs::path& copy_path : copy_paths) {
+    if (read_file(copy_path).value_or("") == content) continue;
+    BULKHEAD_RETURN_IF_ERROR(create_private_directory(copy_path.parent_path()));
+    BULKHEAD_RETURN_IF_ERROR(write_file_atomically(copy_path, content));
+  }
+  return {};
+}
+
 }  // namespace
 
 fs::path get_config_path(const fs::path& directory, const ProcessSpec& process) {
@@ -61,6 +88,7 @@ Result<Provisioner> Provisioner::open(const fs::path& directory, const RegionSpe
   BULKHEAD_RETURN_IF_ERROR(check_issuers_exist(directory, region));
   BULKHEAD_ASSIGN_OR_RETURN(pki, Pki::open(directory / "pki", region.list_zones()));
   BULKHEAD_ASSIGN_OR_RETURN(token_keys, TokenKeys::load_or_create(directory / kTokenKeyFileName));
+  BULKHEAD_RETURN_IF_ERROR(distribute_wrapping_keys(directory, region));
   return Provisioner(directory, region, std::move(pki), std::move(token_keys));
 }
 

@@ -18,13 +18,15 @@ enum class CertificatePolicy { kIssueMissing, kReissue };
 //
 //   pki/          the certificate authorities
 //   token.key     signs API tokens
+//   wrapping.key  wraps the keys of encrypted volumes
 //   client.toml   an operator's client configuration
 //   monitoring/   Prometheus's credentials and configuration, if metrics are on
 //
 // and, in the config_directory of each process, all that the process reads at its start.
 class Provisioner {
  public:
-  // Creates the certificate authorities and the token key that `directory` lacks.
+  // Creates the certificate authorities and the keys that `directory` lacks, and copies the
+  // wrapping keys to each API instance.
   static Result<Provisioner> open(const std::filesystem::path& directory, const RegionSpec& region);
 
   // Replaces the configuration file of each of `processes`.

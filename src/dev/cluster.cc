@@ -23,8 +23,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLayoutFileName = "cluster.json";
-constexpr std::array kGeneratedNames{"client.toml", "config", "data", "logs",
-                                     "monitoring",  "pki",    "run",  "token.key"};
+constexpr std::array kGeneratedNames{"client.toml", "config",     "data",
+                                     "logs",        "monitoring", "pki",
+                                     "run",         "token.key",  "wrapping.key"};
 constexpr Duration kGracePeriod = std::chrono::seconds(10);
 // Formatting is mostly waiting for fsync, which concurrent calls share.
 constexpr std::size_t kFormatThreadCount = 16;

@@ -21,7 +21,7 @@ std::string make_header(FeatureLevel level, std::string_view body) {
 std::vector<std::string> list_backup_prefixes() {
   std::vector<std::string> prefixes = list_volume_partitions();
   prefixes.insert(prefixes.end(), {kNodePrefix, kRevocationPrefix, kPlacementPrefix,
-                                   kZoneIdentityKey, kDefaultLayoutKey});
+                                   kZoneIdentityKey, kDefaultLayoutKey, kEncryptionKey});
   return prefixes;
 }
 

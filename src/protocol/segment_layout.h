@@ -15,6 +15,8 @@ inline constexpr std::uint64_t kMaxSegmentCount = 1024;
 // AttachmentDocument.format_version of a segmented volume or a snapshot. It makes a client that
 // knows neither refuse the attachment.
 inline constexpr std::uint32_t kExtendedAttachmentVersion = 3;
+// Release 0.4.0 refuses it. It would bypass the cipher, or serve NBD in place of another protocol.
+inline constexpr std::uint32_t kNewestAttachmentVersion = 4;
 
 // The volume that `pair_id` belongs to, provided that it is a segment.
 constexpr VolumeId get_segmented_volume_id(std::uint64_t pair_id) {

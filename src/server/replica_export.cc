@@ -31,7 +31,7 @@ Status write_fully(const FileDescriptor& file, std::uint64_t offset, Buffer data
 }
 
 Status copy_range(EventLoop& loop, Store& store, PairId pair_id, ByteRange range,
-                  const FileDescriptor& output, ExportSummary& summary) {
+                  const BlockCipher& cipher, const FileDescriptor& output, ExportSummary& summary) {
   for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += kMaxIoSize) {
     const auto content = wait_for_value<ReadResult>(loop, [&](auto completion) {
       store.read(pair_id, {offset, std::min(kMaxIoSize, range.get_end() - offset)}, completion);
@@ -39,13 +39,14 @@ Status copy_range(EventLoop& loop, Store& store, PairId pair_id, ByteRange range
     std::ranges::copy(content.bad_blocks, std::back_inserter(summary.bad_blocks));
     for (const std::uint64_t bad_offset : content.bad_blocks)
       std::fill_n(content.data.data() + (bad_offset - offset), kBlockSize, 0);
-    BULKHEAD_RETURN_IF_ERROR(write_fully(output, offset, content.data));
+    BULKHEAD_RETURN_IF_ERROR(
+        write_fully(output, offset, cipher.decrypt_blocks(offset, content.data)));
   }
   return {};
 }
 
-Status copy_data(EventLoop& loop, Store& store, PairId pair_id, const FileDescriptor& output,
-                 ExportSummary& summary) {
+Status copy_data(EventLoop& loop, Store& store, PairId pair_id, const BlockCipher& cipher,
+                 const FileDescriptor& output, ExportSummary& summary) {
   if (::ftruncate(output.get(), static_cast<off_t>(summary.size)) != 0) {
     return make_system_error(errno, "cannot extend the image to {} bytes", summary.size);
   }
@@ -55,7 +56,8 @@ Status copy_data(EventLoop& loop, Store& store, PairId pair_id, const FileDescri
     });
     for (const Change& change : page.changes) {
       if (change.is_zero) continue;
-      BULKHEAD_RETURN_IF_ERROR(copy_range(loop, store, pair_id, change.range, output, summary));
+      BULKHEAD_RETURN_IF_ERROR(
+          copy_range(loop, store, pair_id, change.range, cipher, output, summary));
     }
     offset = page.end_offset;
   }
@@ -167,7 +169,8 @@ Status make_selection_error(StatusCode code, std::string_view cause,
 
 Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
                                   const std::filesystem::path& output_path,
-                                  std::optional<std::uint64_t> segment_index) {
+                                  std::optional<std::uint64_t> segment_index,
+                                  const ExportCipherOpener& open_cipher) {
   const StoredReplica& replica = *store.find_replica(pair_id);
   pb::ReplicaRecord record;
   if (!record.ParseFromString(replica.metadata)) {
@@ -181,6 +184,11 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
                       format_volume_id(pair_id));
   }
   BULKHEAD_RETURN_IF_ERROR(check_segment_index(record.config(), segment_index));
+  BULKHEAD_ASSIGN_OR_RETURN(cipher, record.config().has_wrapped_key()
+                                        ? open_cipher(loop, record.config())
+                                        : BlockCipher());
+  cipher = cipher.make_segment_cipher(segment_index.value_or(0) *
+                                      record.config().layout().segment_size_bytes());
   // A replica may have reserved space for a resize that did not take effect.
   ExportSummary summary{.size = std::min(replica.size, record.config().size_bytes()),
                         .stored_bytes = store.get_stored_bytes(pair_id),
@@ -191,7 +199,7 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
   const FileDescriptor output(
       ::open(output_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!output.is_open()) return make_system_error(errno, "cannot create {}", output_path.string());
-  if (Status status = copy_data(loop, store, pair_id, output, summary); !status.ok()) {
+  if (Status status = copy_data(loop, store, pair_id, cipher, output, summary); !status.ok()) {
     ::unlink(output_path.c_str());
     return status;
   }
@@ -203,7 +211,8 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
 Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, PairId pair_id,
                                      const std::filesystem::path& output_path,
                                      std::optional<std::uint64_t> segment_index,
-                                     const ExportSelector& selector) {
+                                     const ExportSelector& selector,
+                                     const ExportCipherOpener& open_cipher) {
   BULKHEAD_ASSIGN_OR_RETURN(file, open_disk_file({.path = disk_path}));
   BULKHEAD_ASSIGN_OR_RETURN(regions, read_shard_regions(*file));
   BULKHEAD_ASSIGN_OR_RETURN(loop, EventLoop::create());
@@ -249,8 +258,8 @@ Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, Pai
     return make_selection_error(StatusCode::kFailedPrecondition,
                                 "this disk has copies of several histories of the volume", copies);
   }
-  auto summary =
-      write_image(*loop, *newest->shard->store, newest->store_id, output_path, segment_index);
+  auto summary = write_image(*loop, *newest->shard->store, newest->store_id, output_path,
+                             segment_index, open_cipher);
   if (!summary.ok()) return summary;
   summary->metadata_losses = newest->shard->losses;
   summary->other_copies = list_copy_options(copies, &*newest);

@@ -2,14 +2,19 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "common/status.h"
 #include "common/types.h"
+#include "encryption/block_cipher.h"
+#include "protocol/volume.pb.h"
 
 namespace bulkhead {
+
+class EventLoop;
 
 struct ExportSummary {
   std::uint64_t size = 0;
@@ -36,13 +41,17 @@ struct ExportSelector {
   std::optional<Sequence> last_sequence;
 };
 
+// Returns the cipher that decrypts an encrypted replica, or an empty one to keep the ciphertext.
+using ExportCipherOpener = std::function<Result<BlockCipher>(EventLoop&, const pb::VolumeConfig&)>;
+
 // Writes a replica on a stopped server's disk to a new sparse raw image, without changing the
 // disk. Refuses an existing `output_path` and an incomplete copy. `segment_index` must be given
 // exactly if the pair is a segment, so that nobody takes its image for the volume's. Blocks.
 // It takes the newest copy that matches `selector`, and refuses to choose between histories.
 Result<ExportSummary> export_replica(const std::filesystem::path& disk_path, PairId pair_id,
                                      const std::filesystem::path& output_path,
-                                     std::optional<std::uint64_t> segment_index = {},
-                                     const ExportSelector& selector = {});
+                                     std::optional<std::uint64_t> segment_index,
+                                     const ExportSelector& selector,
+                                     const ExportCipherOpener& open_cipher);
 
 }  // namespace bulkhead

@@ -28,6 +28,7 @@ inline constexpr char kRequestedRebuild[] = "requested ";
 inline constexpr char kUnacceptedKey[] = "controller/unaccepted";
 inline constexpr char kZoneIdentityKey[] = "controller/zone";
 inline constexpr char kDefaultLayoutKey[] = "controller/default-layout";
+inline constexpr char kEncryptionKey[] = "controller/encryption";
 // In milliseconds, or 0. Backups omit it, so that no restore renews a withdrawn statement.
 inline constexpr char kWitnessTimeoutKey[] = "controller/witness-timeout";
 inline constexpr char kWriteSlotPrefix[] = "controller/slots/";

@@ -30,6 +30,8 @@ void copy_shared_fields(const Source& source, Target& target) {
   if (source.has_origin()) *target.mutable_origin() = source.origin();
   target.clear_attributes();
   if (source.has_attributes()) *target.mutable_attributes() = source.attributes();
+  target.clear_wrapped_key();
+  if (source.has_wrapped_key()) *target.mutable_wrapped_key() = source.wrapped_key();
   target.clear_layout();
   if (source.has_layout()) *target.mutable_layout() = source.layout();
 

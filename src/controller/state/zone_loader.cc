@@ -64,6 +64,9 @@ Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
   if (entry.key == kDefaultLayoutKey && !zone_.default_layout.ParseFromString(entry.value)) {
     return make_malformed_key_error(entry.key);
   }
+  if (entry.key == kEncryptionKey && !zone_.encryption.ParseFromString(entry.value)) {
+    return make_malformed_key_error(entry.key);
+  }
   if (entry.key == kWitnessTimeoutKey) {
     std::uint64_t timeout_ms = 0;
     if (!absl::SimpleAtoi(entry.value, &timeout_ms)) return make_malformed_key_error(entry.key);

@@ -61,6 +61,7 @@ struct ZoneState {
   std::string name;
   pb::ZoneIdentity identity;
   pb::DefaultLayout default_layout;
+  pb::ZoneEncryption encryption;
   Duration witness_timeout{};                        // 0 if it is off.
   FeatureLevel feature_level = kNewestFeatureLevel;  // The committed one.
   // What a node must support. It is above `feature_level` while that is being raised.

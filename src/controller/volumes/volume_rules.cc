@@ -11,6 +11,7 @@
 #include "controller/snapshots/snapshot_rules.h"
 #include "controller/state/fingerprint.h"
 #include "controller/volumes/description_limit.h"
+#include "controller/volumes/encryption_rules.h"
 #include "controller/volumes/migration_rules.h"
 #include "controller/volumes/promotion_rules.h"
 #include "controller/volumes/restore_rules.h"
@@ -220,6 +221,8 @@ Status apply_update(pb::VolumeRecord& record, const pb::ControllerRequest& reque
   const pb::UpdateVolume& update = request.update_volume();
   if (update.has_limits()) BULKHEAD_RETURN_IF_ERROR(apply_limits(record, request));
   BULKHEAD_RETURN_IF_ERROR(apply_attributes(record, update));
+  if (update.has_wrapped_key())
+    BULKHEAD_RETURN_IF_ERROR(replace_wrapped_key(record, update.wrapped_key()));
   if (!update.has_size_bytes()) return {};
   BULKHEAD_RETURN_IF_ERROR(check_size("size_bytes", update.size_bytes()));
   if (update.size_bytes() < get_volume_size(record)) {
@@ -292,6 +295,10 @@ Status apply_request(pb::VolumeRecord& record, const pb::ControllerRequest& requ
 std::uint64_t compute_body_digest(pb::ControllerRequest request) {
   // A repetition may come through an API instance of another release.
   if (request.has_attach_volume()) request.mutable_attach_volume()->clear_supports_segments();
+  // The API generates or wraps the key anew for each repetition.
+  if (request.has_create_volume()) request.mutable_create_volume()->clear_wrapped_key();
+  if (request.update_volume().has_wrapped_key())
+    request.mutable_update_volume()->mutable_wrapped_key()->Clear();
   // A repeated restore attaches with a new agent id.
   if (request.detach_volume().completes_restore())
     request.mutable_detach_volume()->clear_agent_id();
@@ -522,6 +529,7 @@ Status check_repeated_create(const pb::VolumeRecord& existing,
 Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& current,
                                                     const pb::ControllerRequest& request,
                                                     const std::string& new_secret) {
+  BULKHEAD_RETURN_IF_ERROR(check_key_access(current, request));
   if (has_applied_request(current, compute_request_fingerprint(request))) {
     BULKHEAD_RETURN_IF_ERROR(check_repeated_change(current, request));
     return std::nullopt;

@@ -49,15 +49,17 @@ RC_GTEST_PROP(ObjectCodecTest, ReturnsTheContentOrAnError, (const std::string& c
   RC_ASSERT(decode_object("key", mutate_text(object), kMiB).value_or(content) == content);
 }
 
-TEST(ObjectCodecTest, ReadsVersion1AndRefusesAnother) {
+TEST(ObjectCodecTest, ReadsVersions1And2AndRefusesAnother) {
   std::string object = absl::HexStringToBytes(
       "502a4d182c00000042554c4b4845414401000000"
       "0c8c3e839e74620505e70984588b5bcb5e3cc9e78262644f16b399c4790e22a5"
       "28b52ffd200421000064617461");
   EXPECT_EQ(decode_object("key", object, 4), Result<std::string>("data"));
   object[16] = 2;
+  EXPECT_EQ(decode_object("key", object, 4), Result<std::string>("data"));
+  object[16] = 3;
   EXPECT_THAT(get_message(decode_object("key", object, 4).status()),
-              ::testing::HasSubstr("format version 2"));
+              ::testing::HasSubstr("format version 3"));
 }
 
 RC_GTEST_PROP(RegionIndexTest, RoundTripsAndUsesHalfOfEachPack, ()) {

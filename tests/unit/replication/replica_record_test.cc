@@ -49,6 +49,7 @@ int get_field_limit(const FieldDescriptor& field) {
       {"VolumeConfig.operations", pb::VolumeOperation::descriptor()->oneof_decl(0)->field_count()},
       {"VolumeConfig.tenant", kMaxLabelSize},
       {"VolumeOperation.Fence.host", kMaxLabelSize},
+      {"WrappedKey.ciphertext", kMaxWrappedKeySize},
   };
   const auto found = kLimits.find(field.full_name().substr(field.file()->package().size() + 1));
   if (found != kLimits.end()) return found->second;
@@ -115,8 +116,12 @@ void fill_message(Message& message, int list_index) {
 TEST(ReplicaRecordTest, LargestConfigIsAdmitted) {
   pb::VolumeConfig config;
   fill_message(config);
+  pb::VolumeConfig encrypted = config;
+  encrypted.mutable_tenant()->resize(kMaxNameSize);  // The controller's store_wrapped_key().
+  config.clear_wrapped_key();
   RecordProperty("config_size", static_cast<int>(config.ByteSizeLong()));
   EXPECT_EQ(check_config_size(config), Status());
+  EXPECT_EQ(check_config_size(encrypted), Status());
 }
 
 TEST(ReplicaRecordTest, LargestRecordFitsTheSmallestReplica) {
@@ -124,6 +129,7 @@ TEST(ReplicaRecordTest, LargestRecordFitsTheSmallestReplica) {
   fill_message(record);
   record.clear_markers();  // Moved into the store before the record is first saved.
   pb::VolumeConfig& config = *record.mutable_config();
+  config.mutable_tenant()->resize(kMaxNameSize);
   while (check_config_size(config).ok()) config.mutable_name()->push_back('x');
   const std::string bytes = encode_record(record);
   config.mutable_attributes()->clear_labels();

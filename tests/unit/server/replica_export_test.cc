@@ -63,7 +63,7 @@ class ReplicaExportTest : public testing::Test {
   void TearDown() override { std::filesystem::remove_all(directory_); }
 
   Result<ExportSummary> export_volume(PairId id) {
-    return export_replica(directory_ / "disk", id, directory_ / "image");
+    return export_replica(directory_ / "disk", id, directory_ / "image", {}, {}, {});
   }
 
   std::filesystem::path directory_;

@@ -1,0 +1,77 @@
+#include "api/key_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "encryption/key_file.h"
+
+namespace bulkhead {
+namespace {
+
+// Another API instance may have the file, and a client tries it after this error.
+Result<KeyFile> load_key_file(const std::filesystem::path& path) {
+  Result<KeyFile> file = KeyFile::load(path);
+  if (file.ok()) return file;
+  return make_error(StatusCode::kUnavailable, "the key file cannot be used: {}",
+                    get_message(file.status()));
+}
+
+}  // namespace
+
+KeyProviderConfig read_key_provider_config(ConfigReader& config) {
+  KeyProviderConfig result{
+      .key_file = config.resolve_path(config.get_string("encryption.key_file", kKeyFileName))};
+  if (config.has_key("encryption.vault"))
+    result.vault = read_vault_config(config, "encryption.vault");
+  return result;
+}
+
+Result<KeyService> KeyService::create(EventLoop& loop, const KeyProviderConfig& config) {
+  KeyService service;
+  service.key_file_ = config.key_file;
+  if (!config.vault) return service;
+  BULKHEAD_ASSIGN_OR_RETURN(vault, VaultClient::create(loop, *config.vault));
+  service.vault_ = std::move(vault);
+  return service;
+}
+
+template <typename Value>
+auto KeyService::record_result(absl::AnyInvocable<void(Result<Value>)> on_done) {
+  return [this, on_done = std::move(on_done)](Result<Value> result) mutable {
+    const Status outage = absl::IsUnavailable(result.status()) ? result.status() : Status();
+    // An outage is logged once.
+    if (!result.ok() && (outage.ok() || outage_.ok()))
+      spdlog::error("{}", get_message(result.status()));
+    outage_ = outage;
+    ++call_count_;
+    failed_call_count_ += result.ok() ? 0 : 1;
+    on_done(std::move(result));
+  };
+}
+
+void KeyService::wrap_key(const std::string& tenant, const DataKey& key, Duration timeout,
+                          WrapCallback on_done) {
+  auto finish_call = record_result(std::move(on_done));
+  if (vault_ != nullptr) return vault_->wrap_key(tenant, key, timeout, std::move(finish_call));
+  const Result<KeyFile> file = load_key_file(key_file_);
+  file.ok() ? finish_call(file->wrap_key(tenant, key)) : finish_call(file.status());
+}
+
+void KeyService::unwrap_key(const std::string& tenant, const pb::WrappedKey& wrapped,
+                            Duration timeout, UnwrapCallback on_done) {
+  auto check_key = [expected_id = wrapped.data_key_id(),
+                    finish_call = record_result(std::move(on_done))](Result<DataKey> key) mutable {
+    if (!key.ok() || compute_data_key_id(*key) == expected_id) return finish_call(std::move(key));
+    finish_call(make_error(StatusCode::kFailedPrecondition,
+                           "the wrapped key holds data key {:016x}, and the volume has {:016x}",
+                           compute_data_key_id(*key), expected_id));
+  };
+  if (wrapped.provider() == pb::WrappedKey::KEY_FILE) {
+    const Result<KeyFile> file = load_key_file(key_file_);
+    return check_key(file.ok() ? file->unwrap_key(tenant, wrapped) : file.status());
+  }
+  if (vault_ != nullptr) return vault_->unwrap_key(tenant, wrapped, timeout, std::move(check_key));
+  check_key(absl::FailedPreconditionError(
+      "Vault has wrapped the volume's key, and the API's configuration has no [encryption.vault]"));
+}
+
+}  // namespace bulkhead

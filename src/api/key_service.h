@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "api/vault_client.h"
+
+namespace bulkhead {
+
+struct KeyProviderConfig {
+  std::filesystem::path key_file;
+  std::optional<VaultConfig> vault;
+};
+
+// The table `encryption` of the API's configuration.
+KeyProviderConfig read_key_provider_config(ConfigReader& config);
+
+// Wraps with Vault if it is configured, and otherwise with the key file. It keeps no key and
+// rereads the file, so the rotation or destruction of a key takes effect at once.
+class KeyService {
+ public:
+  static Result<KeyService> create(EventLoop& loop, const KeyProviderConfig& config);
+
+  // The callbacks may run before the call returns. The service must not move after its first call.
+  void wrap_key(const std::string& tenant, const DataKey& key, Duration timeout,
+                WrapCallback on_done);
+  // Never returns another key than the one that was wrapped.
+  void unwrap_key(const std::string& tenant, const pb::WrappedKey& wrapped, Duration timeout,
+                  UnwrapCallback on_done);
+
+  // Why the provider could not be used for the last call. A missing key is no such error.
+  [[nodiscard]] const Status& get_outage() const { return outage_; }
+  [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
+  [[nodiscard]] std::uint64_t get_failed_call_count() const { return failed_call_count_; }
+
+ private:
+  template <typename Value>
+  auto record_result(absl::AnyInvocable<void(Result<Value>)> on_done);
+
+  std::filesystem::path key_file_;
+  std::unique_ptr<VaultClient> vault_;
+  Status outage_;
+  std::uint64_t call_count_ = 0;
+  std::uint64_t failed_call_count_ = 0;
+};
+
+}  // namespace bulkhead
