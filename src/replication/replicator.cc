@@ -282,13 +282,15 @@ void Replicator::flush_batch() {
                        {replica->get_stored().last_sequence, store_.get_credit(id)}});
   }
   unflushed_ids_.clear();
-  store_.flush(
-      [this, entries = std::move(entries), tickets = std::exchange(unflushed_tickets_, {})] {
-        for (const Entry& entry : entries) {
-          Replica* replica = replicas_.find_pairing(entry.id, entry.pairing_id);
-          if (replica != nullptr && replica->is_paired()) handle_durable(*replica, entry.statement);
-        }
-      });
+  store_.flush([this, entries = std::move(entries),
+                tickets = std::exchange(unflushed_tickets_, {})]() mutable {
+    const Time now = runtime_.get_time();
+    for (IoTicket& ticket : tickets) ticket.finish(now);
+    for (const Entry& entry : entries) {
+      Replica* replica = replicas_.find_pairing(entry.id, entry.pairing_id);
+      if (replica != nullptr && replica->is_paired()) handle_durable(*replica, entry.statement);
+    }
+  });
 }
 
 void Replicator::handle_durable(Replica& replica, const CreditStatement& statement) {

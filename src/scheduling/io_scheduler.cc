@@ -27,7 +27,7 @@ IoTicket& IoTicket::operator=(IoTicket&& other) noexcept {
 }
 
 void IoTicket::finish(Time now) {
-  if (flow_ && !charge_.is_mirrored) flow_->record_completion(charge_, now);
+  if (flow_) flow_->record_completion(charge_, now);
   release();
 }
 
@@ -273,6 +273,13 @@ void IoFlow::set_admitted_cost(IoKind kind, std::uint64_t cost, bool is_stalled)
 }
 
 void IoFlow::record_completion(const IoTicket::Charge& charge, Time now) {
+  if (get_account().io_class == IoClass::kTenant) {
+    using enum StandbyPacer::RequestKind;
+    const auto kind = charge.kind == IoKind::kRead ? kRead : kWrite;
+    scheduler_->standby_pacer_.record_tenant_latency(charge.is_mirrored ? kMirroredWrite : kind,
+                                                     now - charge.started_at, now);
+  }
+  if (charge.is_mirrored) return;
   lanes_.get(charge.kind).progressed_at = now;
   scheduler_->lanes_.get(charge.kind)
       .window.record_finish(charge.number, charge.cost, now - charge.started_at, now);
@@ -304,7 +311,8 @@ IoTicket IoFlow::start_mirrored_write(std::uint64_t size, bool is_hot, Time now)
   lane.running_cost += cost;
   if (is_hot || mirrored_cost_ > IoScheduler::kMaxLightCost) mark_hot(now);
   if (is_light(now)) mark_light(now);
-  return {shared_from_this(), {.kind = IoKind::kWrite, .cost = cost, .is_mirrored = true}};
+  return {shared_from_this(),
+          {.kind = IoKind::kWrite, .cost = cost, .is_mirrored = true, .started_at = now}};
 }
 
 bool IoFlow::should_constrain_primary(Time now) const {

@@ -1,57 +1,62 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <cstdint>
+#include <optional>
 
 #include "common/types.h"
 
 namespace bulkhead {
 
-// While tenants keep a standing queue at a shard, limits the work of its yielding standbys to a
-// small part of theirs. Costs are those of IoScheduler.
+// Limits the passes of a shard's yielding standbys: to a small part of the tenants' work while
+// those keep a standing queue, and otherwise to what leaves their latency as it is. Costs are those
+// of IoScheduler.
 class StandbyPacer {
  public:
+  // Their latencies are unrelated.
+  enum class RequestKind { kRead, kWrite, kMirroredWrite };
+
   static constexpr double kShare = 0.05;
   // The mean cost that tenants' requests find running at a saturated shard: about 24 small ones.
   static constexpr std::uint64_t kSaturatedCost = 480 * kKiB;
+  // Latency never holds standbys below this cost a second, or they might never be complete.
+  static constexpr double kMinCostRate = 8 * kMiB;
   static constexpr Duration kSampleInterval = std::chrono::milliseconds(100);
 
-  void record_tenant_request(std::uint64_t cost, std::uint64_t running_cost, Time now) {
-    update_sample(now);
-    ++sample_.request_count;
-    sample_.cost += cost;
-    sample_.running_cost += running_cost;
-  }
-
+  void record_tenant_request(std::uint64_t cost, std::uint64_t running_cost, Time now);
+  void record_tenant_latency(RequestKind kind, Duration latency, Time now);
   // Returns the time until which the standby has to pause for this work.
-  [[nodiscard]] Time charge_standby(std::uint64_t cost, Time now) {
-    update_sample(now);
-    if (allowed_cost_per_second_ == 0) return paused_until_ = now;
-    return paused_until_ = std::max(paused_until_, now - kSampleInterval) +
-                           from_seconds(static_cast<double>(cost) / allowed_cost_per_second_);
-  }
+  [[nodiscard]] Time charge_standby(std::uint64_t cost, Time now);
 
  private:
+  static constexpr std::size_t kKindCount = 3;
+
+  struct Latencies {
+    std::int64_t count = 0;
+    Duration total{};
+  };
   struct Sample {
     Time started_at;
     std::uint64_t request_count = 0;
     std::uint64_t cost = 0;
     std::uint64_t running_cost = 0;
+    std::uint64_t standby_cost = 0;
+    std::array<Latencies, kKindCount> latencies = {};
   };
 
-  void update_sample(Time now) {
-    const Duration elapsed = now - sample_.started_at;
-    if (elapsed < kSampleInterval) return;
-    // A longer sample includes a pause of the tenants.
-    const bool is_saturated = elapsed < 2 * kSampleInterval &&
-                              sample_.running_cost > kSaturatedCost * sample_.request_count;
-    allowed_cost_per_second_ =
-        is_saturated ? kShare * static_cast<double>(sample_.cost) / to_seconds(elapsed) : 0;
-    sample_ = {.started_at = now};
-  }
+  void update_sample(Time now);
+  void update_latency_limit(Time now);
 
   Sample sample_;
-  double allowed_cost_per_second_ = 0;  // 0 means no limit.
+  // In seconds: the mean latencies while standbys do no more than their minimum.
+  std::array<std::optional<double>, kKindCount> base_latencies_;
+  std::optional<Time> tenants_seen_at_;
+  // Costs a second. 0 means no limit.
+  double latency_limit_ = 0;
+  double limit_ = 0;
+  double previous_rate_ = 0;
+  double harmful_rate_ = 0;  // At which the latency last began to rise.
+  bool is_backing_off_ = false;
   Time paused_until_;
 };
 
