@@ -1,18 +1,31 @@
-"""Measures what standbys cost saturated disks, and compares stalls with their forecasts."""
+"""Measures what standbys cost tenants, and compares stalls with their forecasts."""
 
 import argparse
+import contextlib
 import tempfile
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.measurement import format_range, print_header, print_row
-from harness import (
-    KIB, MIB, Cluster, TenantLoad, connect_nbd, generate_data, wait_until, write_range)
+from bench.measurement import (
+    Job, Sample, format_range, get_cpu_seconds, get_written_bytes, print_header, print_row, run_fio)
+from harness import KIB, MIB, Cluster, connect_nbd, generate_data, wait_until, write_range
 from harness.api import Api
 
-VOLUME_COUNT = 4
+VOLUME_COUNT = 8
 VOLUME_SIZE = 256 * MIB
 INVENTORY_SECONDS = 6
+BURST_JOB = Job("burst", "randwrite", 4 * KIB, VOLUME_COUNT, 32, range_size=VOLUME_SIZE)
+DATABASE_JOB = Job("database", "randwrite", 4 * KIB, 1, 1, range_size=VOLUME_SIZE)
+
+
+@contextlib.contextmanager
+def start_cluster(options: argparse.Namespace, bandwidth: str, budget: str) -> Iterator[Cluster]:
+    with (tempfile.TemporaryDirectory(prefix="standbys-", dir=options.directory) as directory,
+          Cluster(Path(directory, "cluster"), zones=1, server_capacity="3GiB",
+                  server_bandwidth=bandwidth, recovery_budget=budget) as cluster):
+        yield cluster
 
 
 def create_volume(cluster: Cluster, name: str, standby_mode: str) -> None:
@@ -20,38 +33,72 @@ def create_volume(cluster: Cluster, name: str, standby_mode: str) -> None:
                     "--standby", standby_mode)
 
 
-def measure_cost(cluster: Cluster, options: argparse.Namespace) -> None:
-    """Alternates under one closed-loop load. A paused recovery sends the standbys nothing."""
+def wait_for_standbys(api: Api, count: int) -> float:
+    """Returns the seconds until exactly `count` standbys exist and are current."""
+    def is_settled() -> bool:
+        status = api.call("GET", "/v1/zones/a/recovery")
+        return bool(status["standby_count"] == status["current_standby_count"] == count)
+
+    start = time.monotonic()
+    wait_until(is_settled, f"{count} standbys are current", 300)
+    return time.monotonic() - start
+
+
+def measure_round(cluster: Cluster, mode: str, seconds: int) -> dict[str, float]:
+    """A burst on half-written volumes, a database just after it, and a kill under a second one."""
     api = Api.load(cluster.config_path)
-    api.call("PATCH", "/v1/zones/a/recovery", {"standby_threshold_bytes": MIB})
-    volumes = []
-    for index in range(VOLUME_COUNT):
-        create_volume(cluster, f"volume-{index}", options.standby)
-        volumes.append(api.call("POST", f"/v1/zones/a/volumes/volume-{index}/attach",
-                                {"host": "bench"}))
-    phases = []
-    with TenantLoad(cluster, volumes, queue_depth=32, prefill=VOLUME_SIZE) as load:
-        for is_paused in [False, True] * options.repeat_count:
-            api.call("PATCH", "/v1/zones/a/recovery", {"is_paused": is_paused})
-            time.sleep(options.seconds / 2)
-            start, initial = time.monotonic(), cluster.get_recovery_status()["copied_bytes_total"]
-            time.sleep(options.seconds)
-            copied_bytes = cluster.get_recovery_status()["copied_bytes_total"] - initial
-            phases.append((is_paused, start, copied_bytes))
-        report = load.stop()
-    if not report["is_passed"]:
-        raise RuntimeError(f"the load failed: {report['violations']}")
+    names = [f"volume-{index}" for index in range(VOLUME_COUNT)]
+    for name in names:
+        cluster.cli.run("volume", "create", name, "--zone", "a", "--size", 2 * VOLUME_SIZE,
+                        "--standby", mode)
+    uris = [cluster.attach_volume(name) for name in names]
+    data = generate_data(VOLUME_SIZE // 16) * 16
+    for uri in uris:
+        write_range(connect_nbd(uri), data)
+    standby_count = 0 if mode == "off" else VOLUME_COUNT
+    wait_for_standbys(api, standby_count)
+    server_pids = [server.pid for server in cluster.list_processes("server") if server.pid]
 
-    def sum_written_bytes(start: float) -> float:
-        return float(sum(entry["groups"]["all"]["writes"]["bytes"] for entry in report["timeline"]
-                         if start <= entry["start"] < start + options.seconds))
+    def run_job(job: Job) -> Sample:
+        return run_fio(job, [f"--uri={uri}" for uri in uris], seconds, "--ioengine=nbd",
+                       "--refill_buffers")
 
-    print_header("Standbys", "Tenants' writes, MiB/s", "Sent to standbys, MiB/s")
-    for label, state in [("Paused", True), ("Running", False)]:
-        rows = [(sum_written_bytes(start), copied_bytes)
-                for is_paused, start, copied_bytes in phases if is_paused == state]
-        print_row(label, *(format_range([size / MIB / options.seconds for size in column])
-                           for column in zip(*rows)))
+    def get_totals() -> tuple[float, int, int]:
+        return (get_cpu_seconds(server_pids), get_written_bytes(server_pids),
+                api.call("GET", "/v1/zones/a/recovery")["copied_bytes_total"])
+
+    initial_totals = get_totals()
+    burst = run_job(BURST_JOB)
+    cpu_seconds, written_bytes, copied_bytes = (
+        total - initial for total, initial in zip(get_totals(), initial_totals))
+    with ThreadPoolExecutor() as executor:
+        catch_up = executor.submit(wait_for_standbys, api, standby_count)
+        database = run_job(DATABASE_JOB)
+        catch_up_seconds = catch_up.result()
+        victim = cluster.get_volume(names[0])["primary"]
+        disturbed_burst = executor.submit(run_job, BURST_JOB)
+        time.sleep(seconds / 2)
+        cluster.kill_processes(victim)
+    write_count = burst.iops * seconds
+    return {"Burst, writes a second": burst.iops, "... p99, ms": burst.p99_us / 1000,
+            "... servers' CPU for each write, us": 1e6 * cpu_seconds / write_count,
+            "... KiB written to disks for each write": written_bytes / KIB / write_count,
+            "... KiB sent to standbys for each write": copied_bytes / KIB / write_count,
+            "Until all standbys are current, s": catch_up_seconds,
+            "Depth 1 just after it, writes a second": database.iops,
+            "... its p99, ms": database.p99_us / 1000,
+            "Longest write of a burst with a kill, s": disturbed_burst.result().max_us / 1e6}
+
+
+def measure_cost(options: argparse.Namespace) -> None:
+    rounds: dict[str, list[dict[str, float]]] = {"off": [], options.standby: []}
+    for mode in list(rounds) * options.repeat_count:
+        with start_cluster(options, "10Gbit", "20%") as cluster:
+            rounds[mode].append(measure_round(cluster, mode, options.seconds))
+    print_header("Median and range", *(f"`--standby {mode}`" for mode in rounds))
+    for label in rounds["off"][0]:
+        print_row(label, *(format_range([figures[label] for figures in mode_rounds])
+                           for mode_rounds in rounds.values()))
 
 
 def measure_forecasts(cluster: Cluster, options: argparse.Namespace) -> None:
@@ -82,20 +129,19 @@ def measure_forecasts(cluster: Cluster, options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    cases = {"cost": (measure_cost, "10Gbit"), "forecast": (measure_forecasts, "500Mbit")}
     parser = argparse.ArgumentParser(prog="python3 -m bench.standbys", description=__doc__)
-    parser.add_argument("case", choices=cases)
+    parser.add_argument("case", choices=["cost", "forecast"])
     parser.add_argument("--directory", type=Path, help="where the data goes")
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--standby", choices=["auto", "reserved"], default="auto",
                         help="for `cost`")
-    parser.add_argument("--seconds", type=int, default=6, help="of each phase of `cost`")
+    parser.add_argument("--seconds", type=int, default=5, help="of each job of `cost`")
     options = parser.parse_args()
-    measure, bandwidth = cases[options.case]
-    with (tempfile.TemporaryDirectory(prefix="standbys-", dir=options.directory) as directory,
-          Cluster(Path(directory, "cluster"), zones=1, server_bandwidth=bandwidth,
-                  recovery_budget="50%") as cluster):
-        measure(cluster, options)
+    if options.case == "cost":
+        measure_cost(options)
+        return
+    with start_cluster(options, "500Mbit", "50%") as cluster:
+        measure_forecasts(cluster, options)
 
 
 if __name__ == "__main__":

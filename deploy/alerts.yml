@@ -95,6 +95,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: In zone {{ $labels.zone }}, {{ $value }} volumes lack their reserved standby.
+      - alert: BulkheadStandbysBehind
+        expr: >-
+          max by (zone) (bulkhead_recovery_current_standbys) < 0.9 * max by (zone) (bulkhead_recovery_standby_copies)
+          unless max by (zone) (delta(bulkhead_recovery_current_standbys[1h])) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: In zone {{ $labels.zone }}, over a tenth of the standbys are not current, and they do not catch up.
       - alert: BulkheadSpreadGroupViolated
         expr: max by (zone) (bulkhead_zone_spread_violation_volumes) > 0
         for: 30m

@@ -205,6 +205,10 @@ tests:
       - {series: 'bulkhead_zone_expected_stall_seconds{zone="b"}', values: 90x70}
       - {series: 'bulkhead_zone_missing_standby_volumes{zone="a"}', values: 1x70}
       - {series: 'bulkhead_zone_missing_standby_volumes{zone="b"}', values: 0x50 1x20}
+      - {series: 'bulkhead_recovery_standby_copies{zone="a"}', values: 100x70}
+      - {series: 'bulkhead_recovery_current_standbys{zone="a"}', values: 50x70}
+      - {series: 'bulkhead_recovery_standby_copies{zone="b"}', values: 100x70}
+      - {series: 'bulkhead_recovery_current_standbys{zone="b"}', values: 0+1x70}
       - {series: 'bulkhead_zone_spread_violation_volumes{zone="a"}', values: 0x50 1x20}
       - {series: 'bulkhead_zone_spread_violation_volumes{zone="b"}', values: 1x70}
     promql_expr_test:
@@ -214,6 +218,7 @@ tests:
           - {labels: '{alertname="BulkheadVolumesWithoutTarget",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadLongStallExpected",zone="b"}', value: 1}
           - {labels: '{alertname="BulkheadReservedStandbyMissing",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadStandbysBehind",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadSpreadGroupViolated",zone="b"}', value: 1}
 
   - name: processes

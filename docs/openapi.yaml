@@ -1471,6 +1471,7 @@ components:
         first_full_server: {type: [string, "null"]}
         degraded_count: *count
         standby_count: *count
+        current_standby_count: {type: integer, description: "Standbys that follow their volume's writes"}
         are_standbys_held_down: {type: boolean, description: "After a correlated failure, no new standby starts"}
         missing_standby_count: {type: integer, description: Volumes that lack their reserved standby}
         spread_violation_count:
@@ -1496,7 +1497,7 @@ components:
         is_rebalancing_enabled: {type: boolean}
         is_standby_enabled: {type: boolean}
         standby_threshold_bytes:
-          description: The stored bytes from which a busy volume may get a standby. 0 selects the default
+          description: The stored bytes from which a volume gets a standby. With 0, any data suffices
           type: integer
           minimum: 0
         overcommit_ratio:
@@ -1591,6 +1592,13 @@ components:
             The write stall if one of the volume's servers failed now. Null if the volume is degraded,
             has no target, may not be copied, or if placement does not answer.
         standby_server: {type: [string, "null"], description: "Of a segmented volume, its first segment's"}
+        standby_status:
+          description: Of the standby on `standby_server`
+          type: [object, "null"]
+          properties:
+            state: {type: string, enum: [current, lagging, catching_up]}
+            missing_bytes: {type: integer}
+            is_consistent: {type: boolean, description: It holds the volume as a crash could have left it}
         violates_spread_group:
           description: Whether the volume has to leave a server that it shares within its spread group
           type: [boolean, "null"]

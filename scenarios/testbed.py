@@ -70,6 +70,9 @@ class Testbed:
         servers = self.select_processes("server")
         self.firewall.install_rules(servers, self.select_processes("placement"))
         self.servers = servers[:parameters.server_counts[0]]
+        # A standby would spare the copies that a fault is meant to cause. A fault may enable them.
+        for zone in ZONES:
+            self.update_recovery_settings(zone, is_standby_enabled=False)
         if parameters.copy_fraction is not None:
             self.set_budget(parameters.budget_fraction, parameters.copy_fraction)
         self.added_servers = servers[parameters.server_counts[0]:]
@@ -119,8 +122,8 @@ class Testbed:
         self.cluster.cli.run(
             "recovery", "set-budget", "--zone", "a", f"{100 * budget_fraction:g}%", *limit)
 
-    def update_recovery_settings(self, **settings: object) -> None:
-        wait_for_api(lambda: self.api.call("PATCH", "/v1/zones/a/recovery", settings),
+    def update_recovery_settings(self, zone: str = "a", **settings: object) -> None:
+        wait_for_api(lambda: self.api.call("PATCH", f"/v1/zones/{zone}/recovery", settings),
                      f"placement accepts {settings}")
 
     def find_leader(self, role: str) -> Process:

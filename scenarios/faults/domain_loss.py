@@ -87,11 +87,10 @@ class DomainLoss(Scenario):
                 process for process in testbed.select_processes(role)
                 if is_in_lost_domain(process) == (variant == "leaders")))
         if variant == "no-standbys":
-            testbed.update_recovery_settings(is_standby_enabled=False)
             return
         # A real zone has had days to build its standbys.
         testbed.set_budget(0.2)
-        testbed.update_recovery_settings(standby_threshold_bytes=1)
+        testbed.update_recovery_settings(is_standby_enabled=True)
         self._wait_for_standbys(testbed)
         testbed.set_budget(testbed.parameters.budget_fraction, testbed.parameters.copy_fraction)
 

@@ -48,10 +48,10 @@ COMPARISONS = {
         f"mean_peer_count {STALLS} stall_over_optimal exposure_volume_seconds", seed_count=8),
     "standby": Comparison(
         "server-failure --warm-up 1500",
-        [NO_STANDBY, "", "--standby-copy-time 20"],
+        [NO_STANDBY, "", "--standby-threshold 24GiB"],
         f"standby_count quiet_budget_use {STALLS} write_share_over_30s", seed_count=4),
     "standby-mass-loss": Comparison(
-        "mass-loss --warm-up 1500", ["", "--standby-copy-time 20"],
+        "mass-loss --warm-up 1500", ["", "--standby-threshold 24GiB"],
         f"standby_count {STALLS} write_share_over_30s peak_budget_use"),
     "stall-targets": Comparison(
         POOLED,

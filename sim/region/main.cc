@@ -86,7 +86,6 @@ int run_program(int argument_count, char** arguments) {
   add_seconds_option(app, "--aging-time", policy.aging_time, "In seconds");
   add_seconds_option(app, "--isolated-hold-down", policy.isolated_hold_down, "In seconds");
   add_seconds_option(app, "--correlated-hold-down", policy.correlated_hold_down, "In seconds");
-  add_seconds_option(app, "--standby-copy-time", policy.standby_minimum_copy_time, "In seconds");
   add_seconds_option(app, "--warm-up", options.warm_up, "Seconds before the fault");
   add_seconds_option(app, "--outage", options.outage, "Seconds until the fault ends");
   add_seconds_option(app, "--expansion-delay", options.expansion_delay,

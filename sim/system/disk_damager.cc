@@ -164,7 +164,8 @@ std::optional<DiskDamager::ThirdCopy> DiskDamager::damage_block_with_third_copy(
   for (const Shard* shard : zone_.list_shards()) {
     const NodeId node_id = shard->get_store()->get_node_id();
     // A repair does not wait for the standby of a server that the controller takes for down.
-    if (!shard->get_node()->get_lease().is_valid(
+    if (zone_.find_node_record(node_id) == nullptr ||
+        !shard->get_node()->get_lease().is_valid(
             zone_.get_server(node_id).get_process()->get_time()))
       continue;
     for (const auto& [id, replica] : shard->get_node()->get_replicas().get_replicas()) {

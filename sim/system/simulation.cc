@@ -11,6 +11,7 @@
 #include "sim/system/report_checker.h"
 #include "sim/system/restored_member.h"
 #include "sim/system/space_checker.h"
+#include "sim/system/standby_checker.h"
 #include "sim/system/tracer.h"
 #include "sim/system/turn_checker.h"
 #include "sim/system/zone_filler.h"
@@ -116,10 +117,8 @@ ZoneOptions draw_zone_options(Random& random, const Scale& scale) {
     options.policy.long_hold_down = 1s;
     options.policy.reconnect_timeout = {};
   }
-  if (random.draw_chance(0.3) || scale.is_fully_provisioned) {
-    options.policy.standby_minimum_bytes = kChunkSize;
-    options.policy.standby_minimum_copy_time = {};
-  }
+  // Streams then overflow often.
+  if (random.draw_chance(0.3)) options.stream_memory_limit = kChunkSize;
   if (random.draw_chance(0.3)) options.policy.rebalance_delay = 1s;
   if (random.draw_chance(0.3)) options.backlog_queue_size = 0;
   options.trusts_lease_clock = random.draw_chance(0.15);
@@ -241,6 +240,7 @@ class Simulation {
       run_for(random_.draw_duration(5s, 15s));
       ServerHost& server = *random_.draw_element(zone_.get_servers());
       if (!server.is_damaged()) durability_.audit_server(server);
+      check_standbys();
     }
     faults_.stop();
   }
@@ -288,7 +288,10 @@ class Simulation {
     for (const auto& server : zone_.get_servers()) {
       if (!server->is_damaged()) durability_.audit_server(*server);
     }
+    check_standbys();
   }
+
+  void check_standbys() { standby_chunk_count_ += check_standby_prefixes(world_, verdict_, zone_); }
 
   // Returns the run's violation. A lost block takes the place of one that is only its symptom.
   std::optional<Violation> check_lost_blocks() {
@@ -477,6 +480,7 @@ class Simulation {
         .clone_count = workload_.counters.clone_count,
         .overcommitted_run_count = space_.has_seen_overcommitment() ? 1U : 0U,
         .full_disk_run_count = space_.has_seen_full_disk() ? 1U : 0U,
+        .standby_chunk_count = standby_chunk_count_,
         .audit_count = durability_.get_audit_count(),
         .restore_count = zone_.get_etcd().get_erase_count()};
     for (const auto& [id, history] : zone_.get_volumes()) {
@@ -504,6 +508,7 @@ class Simulation {
   FaultInjector faults_;
   std::vector<std::string> script_;
   std::optional<ZoneFiller> filler_;
+  std::uint64_t standby_chunk_count_ = 0;
   std::vector<std::unique_ptr<Tenant>> tenants_;
   std::uint64_t healthy_count_ = 0;
 };
@@ -522,6 +527,7 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   clone_count += other.clone_count;
   overcommitted_run_count += other.overcommitted_run_count;
   full_disk_run_count += other.full_disk_run_count;
+  standby_chunk_count += other.standby_chunk_count;
   audit_count += other.audit_count;
   restore_count += other.restore_count;
   return *this;

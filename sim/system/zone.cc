@@ -70,6 +70,7 @@ NodeOptions make_node_options(const ZoneOptions& zone, std::size_t index) {
       .bandwidth_bytes_per_second = zone.server_bytes_per_second,
       .log_size_limit = kLogSizeLimit,
       .pending_write_limit = zone.pending_write_limit,
+      .stream_memory_limit = zone.stream_memory_limit,
       .trusts_lease_clock = zone.trusts_lease_clock,
       .compresses_copies = index % 3 == 2,
       .controllers = Zone::list_controller_addresses(),

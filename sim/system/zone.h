@@ -34,6 +34,7 @@ struct ZoneOptions {
   std::uint64_t server_bytes_per_second = 16 * kMiB;
   std::uint64_t budget_bytes_per_second = 4 * kMiB;
   std::uint64_t pending_write_limit = NodeOptions().pending_write_limit;
+  std::uint64_t stream_memory_limit = NodeOptions().stream_memory_limit;
   std::size_t backlog_queue_size = ControllerOptions().backlog_queue_size;
   bool trusts_lease_clock = false;
   Scrubber::Options scrub;

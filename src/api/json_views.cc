@@ -293,6 +293,7 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
           {"shared_domain_count", status.shared_domain_count()},
           {"shared_domain_standby_count", status.shared_domain_standby_count()},
           {"standby_count", status.standby_count()},
+          {"current_standby_count", status.current_standby_count()},
           {"are_standbys_held_down", status.are_standbys_held_down()},
           {"missing_standby_count", status.missing_standby_count()},
           {"spread_violation_count", status.spread_violation_count()},

@@ -222,6 +222,7 @@ void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const p
             {"may_have_unknown_former_member", has_unknown_name},
             {"expected_stall_seconds", nullptr},
             {"standby_server", nullptr},
+            {"standby_status", nullptr},
             {"violates_spread_group", nullptr},
             {"recovery", nullptr},
             {"recovery_error", nullptr},
@@ -238,7 +239,11 @@ void respond_with_explanation(const CallPointer& call, ZoneClient& zone, const p
         if (reply.ok())
           body["violates_spread_group"] = reply->recovery_status().violates_spread_group();
         if (reply.ok() && !reply->recovery_status().standby_server().empty()) {
-          body["standby_server"] = reply->recovery_status().standby_server();
+          const pb::RecoveryStatus& status = reply->recovery_status();
+          body["standby_server"] = status.standby_server();
+          body["standby_status"] = {{"state", status.standby_state()},
+                                    {"missing_bytes", status.standby_missing_bytes()},
+                                    {"is_consistent", status.is_standby_consistent()}};
         }
         if (reply.ok() && reply->recovery_status().has_expected_stall_seconds()) {
           body["expected_stall_seconds"] = reply->recovery_status().expected_stall_seconds();

@@ -131,7 +131,7 @@ std::string format_settings(const json& status) {
       {{"Rebalancing", format_field(settings, "is_rebalancing_enabled")},
        {"Standby copies", format_field(settings, "is_standby_enabled")},
        {"Standby threshold", settings.value("standby_threshold_bytes", json(0)) == 0
-                                 ? "default"
+                                 ? "none"
                                  : format_size_field(settings, "standby_threshold_bytes")},
        {"Overcommit ratio", fmt::format("{:g}", settings.value("overcommit_ratio", 1.0))},
        {"Witness timeout", format_witness_timeout(settings)},
@@ -292,9 +292,9 @@ CommandList list_recovery_commands() {
            "recovery configure --zone a --rebalancing off",
            {zone,
             {"--rebalancing", kOptional, "on|off", "Even out space and primaries"},
-            {"--standby", kOptional, "on|off", "Keep lagging third copies of busy volumes"},
+            {"--standby", kOptional, "on|off", "Keep a third copy of each volume that stores data"},
             {"--standby-threshold", kOptional, "SIZE",
-             "The least data of a volume that gets one; 0 for the default"},
+             "The least data of a volume that gets one; 0 for any data"},
             {"--overcommit", kOptional, "RATIO", "Provision up to this multiple of the capacity"},
             {"--witness-timeout", kOptional, "TIME|off",
              "Wait for a dead server; only if no disk is ever restored from an image"},

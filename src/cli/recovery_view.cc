@@ -76,6 +76,11 @@ std::string format_recovery_status(const json& status) {
                                                   ", on " +
                                                   format_field(status, "first_full_server")});
   }
+  if (status.value("standby_count", 0) != 0) {
+    rows.push_back({"Standbys", fmt::format("{}, of which {} are current",
+                                            format_field(status, "standby_count"),
+                                            format_field(status, "current_standby_count"))});
+  }
   if (status.value("are_standbys_held_down", false)) {
     rows.push_back({"New standbys", "wait for the failed servers to return"});
   }

@@ -131,7 +131,8 @@ Status show_volume(const CliSession& session) {
   // The forecast comes from placement, on which the API's own reply must not depend.
   const auto explanation = session.api.probe(
       {"GET", "/v1/volumes/" + volume.at("id").get<std::string>() + "/explanation"});
-  for (const char* key : {"expected_stall_seconds", "standby_server", "violates_spread_group"}) {
+  for (const char* key :
+       {"expected_stall_seconds", "standby_server", "standby_status", "violates_spread_group"}) {
     volume[key] = explanation.ok() ? explanation->value(key, json()) : json();
   }
   return print_result(session.arguments, volume, format_volume);
@@ -261,7 +262,7 @@ CommandList list_volume_commands() {
                          {"--segment-size", kOptional, "SIZE",
                           "A pair per range, such as 64GiB; P2 and P3 then hold for each"},
                          {"--standby", kOptional, "auto|reserved|off",
-                          "A lagging third copy that shortens write stalls (default: auto)"},
+                          "A third copy that shortens write stalls (default: auto)"},
                          {"--spread-group", kOptional, "GROUP",
                           "Share no server with your other volumes of this group"}}},
                        create_volume),

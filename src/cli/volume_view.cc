@@ -41,8 +41,22 @@ std::string format_operations(const json& volume) {
 
 std::string format_standby(const json& volume) {
   const json server = volume.value("standby_server", json());
+  const json status = volume.value("standby_status", json());
   return volume.value("standby", "") +
-         (server.is_null() ? "" : ", on " + format_field(volume, "standby_server"));
+         (server.is_null() ? "" : ", on " + format_field(volume, "standby_server")) +
+         (status.is_null() ? "" : ", " + format_field(status, "state"));
+}
+
+// Nothing while the standby is current.
+std::string explain_standby(const json& explanation) {
+  const json status = explanation.value("standby_status", json());
+  if (status.is_null() || status.at("state") == "current") return "";
+  return fmt::format(
+      "Its standby on {} lacks {}, which a failure would have to copy first. It catches up\n"
+      "within the recovery budget, and yields to tenants' I/O:\n"
+      "  bulkhead recovery status --zone {}\n",
+      format_field(explanation, "standby_server"), format_size_field(status, "missing_bytes"),
+      format_field(explanation.at("volume"), "zone"));
 }
 
 std::string format_spread_group(const json& volume) {
@@ -290,6 +304,7 @@ std::string format_explanation(const json& explanation) {
         format_field(volume, "primary"), format_field(volume, "mirror"),
         format_field(volume, "id"));
   }
+  text += explain_standby(explanation);
   if (const std::string bad_blocks = format_bad_blocks(volume); !bad_blocks.empty()) {
     text += fmt::format(
         "It has a replica{}. Each is repaired if a running member or former member holds it "

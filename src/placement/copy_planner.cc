@@ -29,6 +29,10 @@ constexpr double kExposedShare = 0.1;
 // and of the budget, so that the first copies after a failure need not wait for a revocation.
 // Beside a background move, standbys get this part again.
 constexpr double kUnhurriedShare = 0.5;
+// About 0.3 s of a server's link.
+constexpr std::uint64_t kLongCopyBytes = 384 * kMiB;
+// The part of the budget that current streams may hold unused, so that a burst need not wait.
+constexpr std::uint64_t kIdleStreamDivisor = 8;
 // A standby or a cached copy is current if it lacks at most this part of the data.
 constexpr std::uint64_t kCurrentCopyDivisor = 8;
 
@@ -38,6 +42,11 @@ double get_minimum_copy_seconds(std::uint64_t backlog_bytes, std::uint64_t zone_
   const double backlog_seconds =
       static_cast<double>(backlog_bytes) / static_cast<double>(std::max(zone_rate, 1UL));
   return std::exp2(std::floor(std::log2(std::clamp(backlog_seconds / 8, 0.125, 1.0))));
+}
+
+// Enough to catch up by the next report, and to follow the writes with half as much to spare.
+std::uint64_t compute_standby_need(const Assignment& assignment) {
+  return 2 * assignment.remaining_bytes + 3 * assignment.written_bytes_per_second / 2;
 }
 
 pb::CopyGrant::Purpose get_purpose(const Task& task) {
@@ -105,6 +114,7 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits,
   outbound_loads_.assign(limits.node_caps.size(), {});
   inbound_loads_.assign(limits.node_caps.size(), {});
   skip_reasons_.assign(limits.node_caps.size(), WaitReason::kBudget);
+  spare_stream_rates_.assign(limits.node_caps.size(), 0);
   expansions_.clear();
   max_thin_room_bytes_.reset();
   pass_cost_ = 0;
@@ -211,9 +221,11 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
       std::exchange(assignment.purpose, get_purpose(task));
   // At the rate of a full copy, a source's promotions would each hold its whole link in turn.
   if (previous_purpose == pb::CopyGrant::STANDBY && assignment.purpose != previous_purpose) {
+    tracker_.count_lost_member(task);
     assignment.initial_bytes = std::max(
         assignment.remaining_bytes, task.estimate_missing_bytes(zone_.get_node(assignment.target)));
   }
+  if (take_spare_stream_rate(task)) return std::nullopt;
   Load& outbound = get_outbound_load(assignment.source);
   Load& inbound = get_inbound_load(assignment.target);
   if (!assignment.is_cutting_over) {
@@ -232,6 +244,10 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   raise_grant(grant, get_requested_rate(task), task.priority);
   if (grant.rate == 0) return WaitReason::kSourceBusy;
   grant.base_rate = grant.rate;
+  if (task.is_standby() && assignment.is_stream_current) {
+    spare_stream_rates_[assignment.source] +=
+        subtract_saturating(grant.rate, compute_standby_need(assignment));
+  }
   const bool is_finishing = assignment.is_cutting_over && assignment.remaining_bytes == 0;
   if (!is_finishing && !is_probing && !task.is_standby()) {
     ++outbound.copy_count;
@@ -245,6 +261,19 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   }
   plan_.push_back(grant);
   return std::nullopt;
+}
+
+// The streams of a node share their grants. Its current ones therefore need none of their own once
+// the others have enough to spare, and a zone with a small budget can have any number of them.
+bool CopyPlanner::take_spare_stream_rate(const Task& task) {
+  const Assignment& assignment = *task.assignment;
+  if (!task.is_standby() || !assignment.is_stream_current) return false;
+  std::uint64_t& spare_rate = spare_stream_rates_[assignment.source];
+  const std::uint64_t need = compute_standby_need(assignment);
+  if (spare_rate <= need + limits_->zone_peak_rate / kIdleStreamDivisor / limits_->node_caps.size())
+    return false;
+  spare_rate -= need;
+  return true;
 }
 
 void CopyPlanner::raise_grant(Grant& grant, std::uint64_t requested_rate, Priority priority) {
@@ -314,14 +343,10 @@ std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {
     return std::max(kMinimumRate,
                     limits_->zone_peak_rate / limits_->node_caps.size() / kNegligibleDivisor);
   }
-  // Enough to catch up by the next report and to follow the writes with half as much to spare, in
-  // steps so that it seldom changes. Most standbys are nearly idle, and the rate that they hold
+  // In steps, so that it seldom changes. Most standbys are nearly idle, and the rate that they hold
   // unused is missing for those that have yet to start.
-  if (task.is_standby()) {
-    const std::uint64_t rate =
-        2 * assignment.remaining_bytes + 3 * assignment.written_bytes_per_second / 2;
-    return std::bit_ceil(std::clamp(rate, kEfficientRate / 4, kTiB));
-  }
+  if (task.is_standby())
+    return std::bit_ceil(std::clamp(compute_standby_need(assignment), kEfficientRate / 4, kTiB));
   const auto bytes = static_cast<double>(std::min(assignment.initial_bytes, kMaxVolumeSize));
   const std::uint64_t rate =
       std::max(kEfficientRate, static_cast<std::uint64_t>(bytes / minimum_copy_seconds_));
@@ -442,7 +467,7 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
         (candidate != nullptr ? candidate->is_complete : is_space_reserved(task)))
       continue;
     // Only a writer that is spared a long copy is worth a shared server.
-    if (affinity.shares_server(node) && task.stored_bytes < policy_.standby_minimum_bytes) continue;
+    if (affinity.shares_server(node) && task.stored_bytes < kLongCopyBytes) continue;
     if (candidate == nullptr && affinity.exceeds_server_limit(node)) continue;
     if (prefers_spread_to_delta(task) && node.get_distance(source) != Distance::kSeparate &&
         zone_.get_domains().count_unavoidable_sharing({&source}, task.size_bytes) == 0) {

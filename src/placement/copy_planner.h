@@ -83,6 +83,7 @@ class CopyPlanner {
   [[nodiscard]] std::uint64_t get_spare_rate(NodeIndex node, const Load& load,
                                              Priority priority) const;
   [[nodiscard]] bool is_saturated(NodeIndex node, const Load& load, Priority priority) const;
+  bool take_spare_stream_rate(const Task& task);
   void raise_grant(Grant& grant, std::uint64_t requested_rate, Priority priority);
 
   ZoneMap& zone_;
@@ -111,6 +112,7 @@ class CopyPlanner {
   double minimum_copy_seconds_ = 0;
   std::vector<Load> outbound_loads_;
   std::vector<Load> inbound_loads_;
+  std::vector<std::uint64_t> spare_stream_rates_;  // By source.
   std::vector<WaitReason> skip_reasons_;  // By source: why its unstarted tasks were skipped.
   std::vector<Grant> plan_;
   std::vector<Expansion> expansions_;

@@ -17,6 +17,8 @@ void collect_queue_metrics(const pb::RecoveryStatus& status, MetricSet& metrics)
   }
   metrics.add_gauge("recovery_active_copies", "Copies with a grant.", status.active_count());
   metrics.add_gauge("recovery_standby_copies", "Volumes with a standby.", status.standby_count());
+  metrics.add_gauge("recovery_current_standbys", "Standbys that follow their volume's writes.",
+                    status.current_standby_count());
   metrics.add_gauge("recovery_remaining_bytes", "What the active and queued copies have to send.",
                     status.remaining_bytes());
   metrics.add_gauge("recovery_stalled_volumes", "Degraded volumes with a waiting writer.",

@@ -47,6 +47,7 @@ struct Candidate {
   bool is_complete = false;
   bool is_standby = false;  // One that is evicted on demand.
   bool is_reserved_standby = false;
+  bool has_consistent_prefix = false;
   // What it lacks according to its source, if that keeps it up to date. In a large zone, the
   // watermark is refreshed too seldom to tell.
   std::optional<std::uint64_t> lag_bytes;

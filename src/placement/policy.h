@@ -25,9 +25,8 @@ struct Settings {
   bool is_paused = false;
   bool is_rebalancing_enabled = true;
   bool is_standby_enabled = true;
-  // If not 0, the stored bytes from which a written volume gets a standby, in place of Policy's
-  // rule. A high value spares smaller volumes the third write, and lengthens their stalls
-  // (journal/planned-moves-and-standbys.md).
+  // The stored bytes from which a volume gets a standby. A high value spares smaller volumes the
+  // third write, and lengthens their stalls (journal/planned-moves-and-standbys.md).
   std::uint64_t standby_threshold_bytes = 0;
   // The fraction of a server's bandwidth, in each direction, that copies may use. The rest is
   // for heartbeats and tenants.
@@ -71,10 +70,6 @@ struct Policy {
   // Rebalancing starts after this long without a degraded volume, at this gap in utilization.
   Duration rebalance_delay = std::chrono::seconds(60);
   double rebalance_gap = 0.15;
-  // Of the written volumes that two servers share, the smallest need no standby while they store
-  // less than this together, or one server could copy them all in this time.
-  std::uint64_t standby_minimum_bytes = 384 * kMiB;
-  Duration standby_minimum_copy_time = std::chrono::milliseconds(350);
   // After a correlated failure, how long the lost standbys wait for their servers to return.
   Duration standby_hold_down = std::chrono::minutes(15);
   std::size_t standbys_per_slice = kMaxItemsPerTurn;  // See StandbySlice.

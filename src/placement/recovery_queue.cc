@@ -97,7 +97,10 @@ void RecoveryQueue::add_demand(Task& task) {
     demand.backlog_bytes = std::min(task.get_remaining_bytes(), kGiB);
     if (task.priority == Priority::kBackground && task.assignment) demand.background_move_count = 1;
   }
-  if (task.is_standby()) demand.standby_count = 1;
+  if (task.is_standby()) {
+    demand.standby_count = 1;
+    if (task.assignment && task.assignment->is_stream_current) demand.current_standby_count = 1;
+  }
   if (task.is_degraded()) {
     demand.degraded_count = 1;
     if (task.get_writer_waiting_since()) demand.waiting_writer_count = 1;

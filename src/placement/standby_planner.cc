@@ -4,38 +4,40 @@
 #include <cmath>
 
 #include "common/saturating.h"
-#include "placement/rates.h"
 
 namespace bulkhead::placement {
 namespace {
 
-// The rest of a node's unused space absorbs writes, creates and recoveries without an eviction.
-constexpr double kUnusedSpaceShare = 0.9;
+// A standby starts only if this part of the capacity stays unused, and is evicted only once nothing
+// does. It would otherwise be copied again after every few writes.
+constexpr std::uint64_t kStartMarginDivisor = 400;
+// A server installs nothing on a standby with less room, and counts no replica as less.
+constexpr std::uint64_t kMinStandbyBytes = kMiB;
 // An existing standby yields only to one whose benefit is this many times its own.
 constexpr double kDisplacementFactor = 1.25;
 // A source replaces a standby for its domain only while fewer of its standbys are being filled.
 constexpr std::size_t kMaxFillingCount = 4;
 
-std::uint64_t get_allowance(const Node& node) {
-  return scale_rate(node.space.get_standby_capacity(), kUnusedSpaceShare);
-}
-
-// What the standbys of `node` may occupy beside those of its disk's other shards, of the part
-// `share` of the unused space. A shard lends free space, but not what its members have reserved.
+// What the standbys of `node` may occupy beside those of its disk's other shards. A shard lends
+// free space, but not what its members have reserved.
 std::uint64_t compute_standby_room(
-    ZoneMap& zone, const Node& node, double share,
+    ZoneMap& zone, const Node& node,
     absl::FunctionRef<std::uint64_t(const Node&)> get_standby_bytes) {
-  std::uint64_t room = scale_rate(node.space.get_standby_capacity(), share);
+  std::uint64_t room = node.space.get_standby_capacity();
   std::uint64_t used_bytes = 0;
   for (const NodeIndex index : zone.list_pool_nodes(node)) {
     if (index == node.index) continue;
     const Node& other = zone.get_node(index);
     const std::uint64_t free_bytes = other.space.get_lendable_bytes();
-    const std::uint64_t unwritten_bytes = other.space.get_standby_capacity() - free_bytes;
-    room += scale_rate(free_bytes, share);
-    used_bytes += subtract_saturating(get_standby_bytes(other), scale_rate(unwritten_bytes, share));
+    room += free_bytes;
+    used_bytes += subtract_saturating(get_standby_bytes(other),
+                                      other.space.get_standby_capacity() - free_bytes);
   }
   return subtract_saturating(room, used_bytes);
+}
+
+std::uint64_t get_start_margin(const Node& node) {
+  return std::max(kMinStandbyBytes, node.space.get_physical_capacity() / kStartMarginDivisor);
 }
 
 // Down to one of 16 steps in each power of two.
@@ -67,65 +69,14 @@ Result<NodeIndex> StandbyPlanner::reserve_standby(PairId pair_id, std::uint64_t 
   return *target;
 }
 
-std::uint64_t StandbyPlanner::get_uncovered_limit(const Node& node) const {
-  return std::max(policy_.standby_minimum_bytes,
-                  scale_rate(node.server_bandwidth,
-                             settings_.server_cap * to_seconds(policy_.standby_minimum_copy_time)));
-}
-
-bool StandbyPlanner::is_eligible(const ReportedReplica& replica, Time now) const {
-  return replica.rules.standby == pb::PlacementRules::AUTO &&
-         zone_.is_recently_written(replica, now);
-}
-
-// When a server fails, each of its peers copies the pairs that they shared, the smallest first. So
-// a pair's stall depends on the smaller ones too.
-void StandbyPlanner::update_thresholds(const Node& node, Time now) {
-  std::vector<std::pair<std::uint32_t, Threshold::Key>> pairs;
-  for (const NodeIndex index : zone_.get_server_nodes(node.server)) {
-    if (!zone_.get_node(index).is_reporting) continue;
-    for (const ReportedReplica& replica : zone_.get_node(index).replicas) {
-      if (!is_eligible(replica, now)) continue;
-      pairs.push_back(
-          {zone_.get_node(replica.peer).server, {replica.stored_bytes, replica.pair_id}});
-    }
-  }
-  std::ranges::sort(pairs);
-  examined_count_ += pairs.size();
-  const std::uint64_t limit = get_uncovered_limit(node);
-  auto& thresholds = thresholds_[node.server];
-  thresholds.clear();
-  std::uint64_t total_bytes = 0;
-  for (const auto& [peer_server, key] : pairs) {
-    const Threshold::Key none(limit, PairId());
-    const auto [entry, is_new] = thresholds.try_emplace(peer_server, Threshold{none, none});
-    total_bytes = key.first + (is_new ? 0 : total_bytes);
-    if (total_bytes >= limit) entry->second.to_start = std::min(entry->second.to_start, key);
-    if (total_bytes >= limit / 2) entry->second.to_keep = std::min(entry->second.to_keep, key);
-  }
-}
-
-bool StandbyPlanner::reaches_threshold(const Node& node, const ReportedReplica& replica) const {
-  if (settings_.standby_threshold_bytes != 0)
-    return replica.stored_bytes >= settings_.standby_threshold_bytes;
-  if (const auto server = thresholds_.find(node.server); server != thresholds_.end()) {
-    const auto peer = server->second.find(zone_.get_node(replica.peer).server);
-    if (peer != server->second.end()) {
-      return Threshold::Key(replica.stored_bytes, replica.pair_id) >=
-             (standbys_.contains(replica.pair_id) ? peer->second.to_keep : peer->second.to_start);
-    }
-  }
-  return replica.stored_bytes >= get_uncovered_limit(node);
-}
-
 // The stall without a standby is proportional to the stored bytes. A long one does more harm than
 // several short ones, so the benefit is its square, for each byte that the standby occupies.
-double StandbyPlanner::compute_benefit(const Node& node, const ReportedReplica& replica,
-                                       Time now) const {
+double StandbyPlanner::compute_benefit(const Node& node, const ReportedReplica& replica) const {
   if (replica.rules.has_reserved_standby()) return HUGE_VAL;
-  if (!settings_.is_standby_enabled || !is_eligible(replica, now) ||
-      !reaches_threshold(node, replica))
+  if (!settings_.is_standby_enabled || replica.rules.standby != pb::PlacementRules::AUTO ||
+      replica.stored_bytes < settings_.standby_threshold_bytes) {
     return 0;
+  }
   const auto stored_bytes = static_cast<double>(replica.stored_bytes);
   const std::uint64_t cost = node.space.get_standby_cost(replica.size_bytes, replica.stored_bytes);
   return stored_bytes * stored_bytes / static_cast<double>(std::max<std::uint64_t>(cost, 1));
@@ -135,7 +86,8 @@ std::uint64_t StandbyPlanner::get_cost(const Option& option, const Node& target)
   const ReportedReplica& replica = option.replica;
   return replica.rules.has_reserved_standby()
              ? 0
-             : target.space.get_standby_cost(replica.size_bytes, replica.stored_bytes);
+             : std::max(std::min(replica.size_bytes, kMinStandbyBytes),
+                        target.space.get_standby_cost(replica.size_bytes, replica.stored_bytes));
 }
 
 std::size_t StandbyPlanner::review_node(const Node& node, bool may_spread, Time now) {
@@ -153,13 +105,12 @@ std::size_t StandbyPlanner::review_node(const Node& node, bool may_spread, Time 
   }
   if (!node.is_reporting) return orphan_ids.size();
 
-  if (settings_.is_standby_enabled && swept_servers_.insert(node.server).second)
-    update_thresholds(node, now);
-  if (node.is_in_service()) allowance_ += get_allowance(node);
+  if (node.is_in_service())
+    allowance_ += subtract_saturating(node.space.get_standby_capacity(), get_start_margin(node));
   for (const ReportedReplica& replica : node.replicas) {
     if (!replica.is_primary) continue;
     const Option option{replica, node, zone_.get_node(replica.peer),
-                        compute_benefit(node, replica, now)};
+                        compute_benefit(node, replica)};
     if (option.benefit > 0 && !replica.rules.has_reserved_standby()) {
       costs_by_benefit_[round_benefit(option.benefit)] += get_cost(option, node);
     }
@@ -182,7 +133,7 @@ void StandbyPlanner::spread_standbys(const Node& node, Time now) {
         (copy == nullptr || copy->stored_bytes < replica.stored_bytes / 8 * 7))
       ++filling_count;
     const Option option{replica, node, zone_.get_node(replica.peer),
-                        compute_benefit(node, replica, now)};
+                        compute_benefit(node, replica)};
     if (option.benefit > 0 && option.count_shared_domains(holder) > 0)
       options.emplace_back(option, &holder);
   }
@@ -228,7 +179,6 @@ bool StandbyPlanner::finish_sweep() {
     break;
   }
   costs_by_benefit_.clear();
-  swept_servers_.clear();
   allowance_ = 0;
   absl::erase_if(reserved_nodes_, [&](const auto& entry) {
     return zone_.get_node(entry.second).space.get_reservation(entry.first) == 0;
@@ -237,8 +187,7 @@ bool StandbyPlanner::finish_sweep() {
 }
 
 void StandbyPlanner::review_pair(const Node& node, const ReportedReplica& replica, Time now) {
-  review_option({replica, node, zone_.get_node(replica.peer), compute_benefit(node, replica, now)},
-                now);
+  review_option({replica, node, zone_.get_node(replica.peer), compute_benefit(node, replica)}, now);
 }
 
 void StandbyPlanner::review_option(const Option& option, Time now) {
@@ -334,9 +283,8 @@ std::optional<std::vector<PairId>> StandbyPlanner::list_displaced(const Option& 
     const auto planned = planned_bytes_.find(node.index);
     return planned == planned_bytes_.end() ? 0 : planned->second;
   };
-  std::uint64_t bytes = cost + get_planned_bytes(target);
-  const std::uint64_t allowance =
-      compute_standby_room(zone_, target, kUnusedSpaceShare, get_planned_bytes);
+  std::uint64_t bytes = cost + get_planned_bytes(target) + get_start_margin(target);
+  const std::uint64_t allowance = compute_standby_room(zone_, target, get_planned_bytes);
   for (auto entry = by_target_.lower_bound({target.index, 0, PairId()}); bytes > allowance;
        ++entry) {
     if (entry == by_target_.end()) return std::nullopt;
@@ -451,7 +399,7 @@ void StandbyPlanner::evict_standbys(const Node& node, Time now) {
     return;
   }
   const std::uint64_t room = compute_standby_room(
-      zone_, node, 1, [](const Node& other) { return other.space.get_standby_bytes(); });
+      zone_, node, [](const Node& other) { return other.space.get_standby_bytes(); });
   std::uint64_t excess_bytes = subtract_saturating(
       node.space.get_standby_bytes(), std::max(room, node.space.get_standby_capacity()));
   std::vector<std::pair<double, const Candidate*>> copies;

@@ -12,10 +12,10 @@
 
 namespace bulkhead::placement {
 
-// Keeps a lagging third copy of pairs, so that after a failure only the delta moves. A standby
-// never counts toward an acknowledgement, and gets only the bandwidth that nothing else uses. A
-// reserved one holds its space like a member. The others share what no data occupies, by their
-// benefit, and give it up on demand.
+// Keeps a third copy of each pair that stores data, so that after a failure only the delta moves. A
+// standby never counts toward an acknowledgement, and gets only the bandwidth that nothing else
+// uses. A reserved one holds its space like a member. The others share what no data occupies, by
+// their benefit, and give it up on demand.
 //
 // It reviews one node at a time. Each sweep over the nodes finds the lowest benefit that the zone
 // has room for, and the next one applies it.
@@ -71,21 +71,7 @@ class StandbyPlanner {
     }
   };
 
-  // The least (stored bytes, pair id) of the pairs that two servers share, to get a standby and to
-  // keep one.
-  struct Threshold {
-    using Key = std::pair<std::uint64_t, PairId>;
-    Key to_start;
-    Key to_keep;
-  };
-
-  // The bytes that the node's server may have to copy for one peer without standbys.
-  [[nodiscard]] std::uint64_t get_uncovered_limit(const Node& node) const;
-  [[nodiscard]] bool is_eligible(const ReportedReplica& replica, Time now) const;
-  void update_thresholds(const Node& node, Time now);
-  [[nodiscard]] bool reaches_threshold(const Node& node, const ReportedReplica& replica) const;
-  [[nodiscard]] double compute_benefit(const Node& node, const ReportedReplica& replica,
-                                       Time now) const;
+  [[nodiscard]] double compute_benefit(const Node& node, const ReportedReplica& replica) const;
   [[nodiscard]] static std::uint64_t get_cost(const Option& option, const Node& target);
   void review_option(const Option& option, Time now);
   // The node in the best domain whose copy of the pair lacks the least, among those that can keep
@@ -124,10 +110,6 @@ class StandbyPlanner {
   absl::flat_hash_map<NodeIndex, std::uint64_t> planned_bytes_;
   absl::flat_hash_map<PairId, NodeIndex> reserved_nodes_;  // See reserve_standby().
 
-  // By server, and then by its peer server.
-  absl::flat_hash_map<std::uint32_t, absl::flat_hash_map<std::uint32_t, Threshold>> thresholds_;
-
-  absl::flat_hash_set<std::uint32_t> swept_servers_;
   // Of the current sweep: what all options would cost, by their rounded benefit, and the room.
   std::map<double, std::uint64_t, std::greater<>> costs_by_benefit_;
   std::uint64_t allowance_ = 0;

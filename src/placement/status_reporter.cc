@@ -119,6 +119,21 @@ NodeIndex get_source(const Task& task) {
   return task.assignment ? task.assignment->source : task.route.source;
 }
 
+void describe_standby(const Scheduler& scheduler, PairId pair_id, const Node& holder,
+                      pb::RecoveryStatus& status) {
+  const Task& task = *scheduler.get_queue().find_task(pair_id);
+  const pb::CopyReport* copy =
+      task.assignment ? scheduler.get_tracker().find_copy(task.assignment->source, pair_id)
+                      : nullptr;
+  const auto state = copy != nullptr ? copy->stream_state() : pb::CopyReport::NO_STREAM;
+  status.set_standby_server(holder.get_server_name());
+  status.set_standby_state(state == pb::CopyReport::CURRENT   ? "current"
+                           : state == pb::CopyReport::LAGGING ? "lagging"
+                                                              : "catching_up");
+  status.set_standby_missing_bytes(task.get_remaining_bytes());
+  status.set_is_standby_consistent(holder.find_candidate(pair_id)->has_consistent_prefix);
+}
+
 }  // namespace
 
 pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& request, Time now) {
@@ -161,7 +176,7 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
     status.set_violates_spread_group(
         survey_.get_findings().spread_violation_ids.contains(get_volume_id(requested_id)));
     if (const Node* node = find_standby_node(scheduler_, requested_id)) {
-      status.set_standby_server(node->get_server_name());
+      describe_standby(scheduler_, requested_id, *node, status);
     }
   }
   const std::span<const PairId> pair_ids =
@@ -205,6 +220,7 @@ void StatusReporter::summarize_queue(Time now) {
     if (!task->is_standby()) summarize_task(*task, now);
   }
   summary_.set_standby_count(queue.get_size() - summary_.active_count() - summary_.queued_count());
+  summary_.set_current_standby_count(queue.get_demand().current_standby_count);
 }
 
 void StatusReporter::summarize_task(const Task& task, Time now) {

@@ -99,6 +99,7 @@ struct Assignment {
   std::uint64_t written_bytes_per_second = 0;
   bool is_cutting_over = false;
   bool has_target_answered = false;
+  bool is_stream_current = false;
   pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;  // Of the last planned grant.
   NodeHealth target_health =
       NodeHealth::kHealthy;        // As it was reported when the target was chosen.
@@ -123,6 +124,7 @@ struct Demand {
   std::uint64_t degraded_count = 0;
   std::uint64_t waiting_writer_count = 0;
   std::uint64_t standby_count = 0;
+  std::uint64_t current_standby_count = 0;
   std::uint64_t background_move_count = 0;  // Those that are ready and have started.
 
   void operator+=(const Demand& other) {
@@ -132,6 +134,7 @@ struct Demand {
     degraded_count += other.degraded_count;
     waiting_writer_count += other.waiting_writer_count;
     standby_count += other.standby_count;
+    current_standby_count += other.current_standby_count;
     background_move_count += other.background_move_count;
   }
   void operator-=(const Demand& other) {
@@ -141,6 +144,7 @@ struct Demand {
     degraded_count -= other.degraded_count;
     waiting_writer_count -= other.waiting_writer_count;
     standby_count -= other.standby_count;
+    current_standby_count -= other.current_standby_count;
     background_move_count -= other.background_move_count;
   }
 };

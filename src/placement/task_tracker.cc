@@ -309,6 +309,8 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
   }
   Assignment& assignment = *task.assignment;
   assignment.written_bytes_per_second = std::min(copy.written_bytes_per_second(), kTiB);
+  const bool is_current = copy.stream_state() == pb::CopyReport::CURRENT;
+  const bool was_current = std::exchange(assignment.is_stream_current, is_current);
   const std::uint64_t previous_bytes = assignment.remaining_bytes;
   // Until the target has listed its chunks the source reports everything, even with a standby.
   if (copy.remaining_bytes() < task.stored_bytes || previous_bytes >= task.stored_bytes) {
@@ -320,7 +322,8 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
   if (std::exchange(assignment.is_cutting_over, is_cutting_over) != is_cutting_over ||
       (is_cutting_over && assignment.remaining_bytes != previous_bytes)) {
     update_task(task, now);
-  } else if (assignment.remaining_bytes != previous_bytes && !task.blocked_until) {
+  } else if ((assignment.remaining_bytes != previous_bytes || is_current != was_current) &&
+             !task.blocked_until) {
     queue_.make_ready(task, task.priority);  // The periodic pass takes the new rank into account.
   }
 }
@@ -419,14 +422,20 @@ void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now
   task.assignment->target_health = target.reported_health;
   unsettle_copy(assignment.source, task.pair_id);
   if (is_in_place) return;
-  if (task.is_degraded() && !zone_.get_node(assignment.replaced).is_replaced()) {
-    admission_.add_lost_member(task.pair_id, assignment.replaced);
-  }
+  count_lost_member(task);
   const bool reserves_space = !task.is_standby() || task.rules.has_reserved_standby();
-  if (reserves_space && target.find_candidate(task.pair_id) == nullptr) {
+  const Candidate* candidate = target.find_candidate(task.pair_id);
+  // An unreserved standby holds none of the space that a move needs.
+  if (reserves_space && (candidate == nullptr || (candidate->is_standby && !task.is_degraded()))) {
     zone_.reserve_space(
         target, task.pair_id, task.size_bytes, now,
         task.is_standby() ? SpaceAccount::Purpose::kStandby : SpaceAccount::Purpose::kMember);
+  }
+}
+
+void TaskTracker::count_lost_member(const Task& task) {
+  if (task.is_degraded() && !zone_.get_node(task.assignment->replaced).is_replaced()) {
+    admission_.add_lost_member(task.pair_id, task.assignment->replaced);
   }
 }
 

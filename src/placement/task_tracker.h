@@ -46,6 +46,8 @@ class TaskTracker {
   void cancel_move(Task& task, Time now);
 
   void assign_copy(Task& task, const Assignment& assignment, Time now);
+  // Call when the task's copy begins to replace a member, also if it was a standby's until then.
+  void count_lost_member(const Task& task);
   void clear_assignment(Task& task, Time now);
   // Removes the task, blocks it or makes it ready, according to its current state.
   void update_task(Task& task, Time now);

@@ -23,9 +23,9 @@ void sort_unique(std::vector<NodeIndex>& indexes) {
 }
 
 Candidate to_candidate(const pb::CandidateReport& report) {
-  return {PairId(report.volume_id()),  report.size_bytes(),  report.stored_bytes(),
-          report.watermark(),          report.is_complete(), report.is_standby(),
-          report.is_reserved_standby()};
+  return {PairId(report.volume_id()),   report.size_bytes(),           report.stored_bytes(),
+          report.watermark(),           report.is_complete(),          report.is_standby(),
+          report.is_reserved_standby(), report.has_consistent_prefix()};
 }
 
 Candidate to_candidate(const pb::CachedCopyReport& report) {

@@ -18,6 +18,7 @@ namespace bulkhead {
 inline bool is_copy_in_progress(const pb::CopyReport& copy) {
   constexpr std::uint64_t kCaughtUpBytes = 4 * kMiB;
   return !copy.is_listed() || copy.remaining_bytes() >= kCaughtUpBytes ||
+         copy.stream_state() == pb::CopyReport::LAGGING ||
          (copy.state() != pb::CopyReport::COPYING && copy.state() != pb::CopyReport::CAUGHT_UP);
 }
 

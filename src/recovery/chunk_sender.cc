@@ -8,8 +8,22 @@ namespace bulkhead {
 namespace {
 
 constexpr std::size_t kMaxReadCount = 256;
+constexpr std::uint64_t kEmptyChunkCost = 2 * kKiB;
 
 }  // namespace
+
+std::uint64_t get_streamed_cost(const pb::StreamedWrite& write) {
+  return write.is_trim() ? kBlockSize + write.length() / kChunkSize * kEmptyChunkCost
+                         : write.length();
+}
+
+std::uint64_t ChunkSender::Piece::get_cost() const {
+  std::uint64_t streamed_cost = 0;
+  for (const pb::StreamedWrite& write : header.stream_batch().writes())
+    streamed_cost += get_streamed_cost(write);
+  return std::max({get_size(), header.uncompressed_size(), streamed_cost,
+                   kBlockSize + header.following_empty_count() * kEmptyChunkCost});
+}
 
 ChunkSender::ChunkSender(Runtime& runtime, Store& store, PairId pair_id, Callback on_readable)
     : runtime_(runtime),
@@ -21,7 +35,7 @@ ChunkSender::ChunkSender(Runtime& runtime, Store& store, PairId pair_id, Callbac
 void ChunkSender::observe_write(ByteRange range) {
   if (is_bug_injected("copy_ignores_writes")) return;
   if (range.length <= kMaxIoSize) written_bytes_ += range.length;
-  schedule_.add_write(range);
+  schedule_.add_write(range, store_.find_replica(pair_id_)->last_sequence + 1);
   on_readable_();
 }
 

@@ -15,6 +15,9 @@
 
 namespace bulkhead {
 
+// What a standby's work on it amounts to, in bytes.
+std::uint64_t get_streamed_cost(const pb::StreamedWrite& write);
+
 // Reads the steps of a CopySchedule and turns them into CopyData messages. The replica must exist
 // whenever a method is called.
 class ChunkSender final : public WriteObserver {
@@ -24,6 +27,8 @@ class ChunkSender final : public WriteObserver {
     Buffer payload;
 
     [[nodiscard]] std::uint64_t get_size() const { return header.ByteSizeLong() + payload.size(); }
+    // What it takes of a window and of a turn. Empty pieces are work for the target too.
+    [[nodiscard]] std::uint64_t get_cost() const;
   };
 
   // `on_readable` runs when take_piece() may have something new.
@@ -44,6 +49,7 @@ class ChunkSender final : public WriteObserver {
   std::optional<Piece> take_piece(std::uint64_t size_limit);
   // A message that only raises the watermark, if everything is sent and it trails the commits.
   std::optional<Piece> take_progress();
+  void set_progress(Watermarks::Span progress, Piece& piece);
 
   [[nodiscard]] bool is_listing() const override { return !schedule_.is_listed(); }
   [[nodiscard]] bool is_finished() const { return schedule_.is_finished() && reads_.empty(); }
@@ -77,7 +83,6 @@ class ChunkSender final : public WriteObserver {
   void extend_empty_run(Piece& piece);
   void forget_bad_blocks(ByteRange range);
   void add_payload(ChunkRead& read, std::uint64_t size_limit, Piece& piece);
-  void set_progress(Watermarks::Span progress, Piece& piece);
   [[nodiscard]] Sequence find_max_sequence(const ChunkRead& read) const;
 
   Runtime& runtime_;

@@ -35,7 +35,9 @@ CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
                      context_.replicas.notify_change(id);
                      handlers_.on_report_change();
                    },
-               .read_queues = {scheduler, IoKind::kRead}},
+               .can_stream = std::move(handlers.can_stream),
+               .read_queues = {scheduler, IoKind::kRead},
+               .streams = {runtime, account, mtu}},
       handlers_(std::move(handlers)),
       proposal_timer_(runtime) {}
 

@@ -15,6 +15,7 @@ class CopyManager {
     absl::AnyInvocable<void(const pb::Proposal&)> send_proposal;
     Callback on_report_change;
     absl::AnyInvocable<void(Replica&, std::uint64_t)> limit_writes;  // See CopyContext.
+    absl::AnyInvocable<bool()> can_stream;                           // Likewise.
   };
 
   CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
@@ -22,6 +23,9 @@ class CopyManager {
               DelayProber& prober, std::uint64_t mtu, Handlers handlers);
 
   void set_compression(bool is_enabled) { context_.compresses_pieces = is_enabled; }
+  void set_stream_memory(std::uint64_t byte_count) {
+    context_.streams.set_memory_limit(byte_count);
+  }
   void apply_grants(const pb::Grants& grants, Time expires_at);
   void update_replica(PairId id);
   void handle_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
@@ -32,6 +36,7 @@ class CopyManager {
   Pacer* find_remirror_pacer(PairId id);
   [[nodiscard]] std::optional<pb::CopyReport> describe_copy(PairId id) const;
   [[nodiscard]] std::uint64_t get_copied_bytes() const { return context_.copied_bytes; }
+  [[nodiscard]] const StreamPool& get_streams() const { return context_.streams; }
   [[nodiscard]] std::uint64_t sum_granted_rates() const;
 
  private:

@@ -18,13 +18,12 @@ CopySchedule::CopySchedule(Store& store, PairId pair_id, Callback on_listed)
       on_listed_(std::move(on_listed)),
       initial_committed_sequence_(store.find_replica(pair_id)->committed_sequence) {}
 
-void CopySchedule::add_write(ByteRange range) {
+void CopySchedule::add_write(ByteRange range, Sequence sequence) {
   kept_offsets_.erase(kept_offsets_.lower_bound(range.offset),
                       kept_offsets_.lower_bound(range.get_end()));
-  const Sequence last_sequence = store_.find_replica(pair_id_)->last_sequence;
-  if (range.length <= kMaxIoSize) return dirty_.add_change({range, last_sequence + 1});
-  last_long_trim_ = last_sequence + 1;
-  if (!unlisted_trims_) unlisted_trims_ = {.base = last_sequence};
+  if (range.length <= kMaxIoSize) return dirty_.add_change({range, sequence});
+  last_long_trim_ = sequence;
+  if (!unlisted_trims_) unlisted_trims_ = {.base = Sequence(sequence - 1)};
   unlisted_trims_->first_index = std::min(unlisted_trims_->first_index, range.offset / kChunkSize);
 }
 
@@ -108,6 +107,7 @@ void CopySchedule::list_changes() {
 // Every write so far is dirty or will be listed in this pass.
 void CopySchedule::begin_pass() {
   pass_sequence_ = store_.find_replica(pair_id_)->committed_sequence;
+  if (stream_base_) pass_sequence_ = std::min(*pass_sequence_, *stream_base_);
   if (!unlisted_trims_) return;
   if (!lister_->is_finished()) {
     // The first pass may have listed their chunks already, so it cannot vouch for them.
@@ -130,6 +130,9 @@ std::optional<CopySchedule::Step> CopySchedule::take_step() {
     step = {
         *index, dirty_.take_chunk(*index), {next_index_, *pass_sequence_}, find_kept_mask(*index)};
     step->chunk.version = std::max(step->chunk.version, last_long_trim_);
+    // The stream may hold a trim that has freed the chunk.
+    if (stream_base_ && !is_bug_injected("pass_hides_streamed_trim"))
+      step->chunk.version = store_.find_replica(pair_id_)->last_sequence;
   }
   if (end_index < kMaxChunkCount || dirty_.find_chunk(next_index_, end_index)) return step;
   if (step) step->progress.end_index = kMaxChunkCount;

@@ -24,8 +24,11 @@ class CopySchedule {
   // `on_listed` runs when take_step() may have something new.
   CopySchedule(Store& store, PairId pair_id, Callback on_listed);
 
-  // Call just before the store applies the write.
-  void add_write(ByteRange range);
+  // Call just before the store applies the write, or for one that a stream has kept back.
+  void add_write(ByteRange range, Sequence sequence);
+  // In between, a stream takes the writes. It adds those that it has not sent before it ends.
+  void begin_stream() { stream_base_ = store_.find_replica(pair_id_)->last_sequence; }
+  void end_stream() { stream_base_.reset(); }
   // Returns false if the list is malformed, or the replica cannot list from its watermarks.
   [[nodiscard]] bool add_candidate_list(const pb::ChunkList& list);
   // The first chunk of the candidate's next list, if that list should be requested now.
@@ -77,6 +80,7 @@ class CopySchedule {
   bool has_finished_pass_ = false;
   std::optional<UnlistedTrims> unlisted_trims_;
   Sequence last_long_trim_;
+  std::optional<Sequence> stream_base_;  // Later writes are not dirty.
   Sequence initial_committed_sequence_;  // No pass has a lower sequence.
   Sequence last_omitted_trim_;           // Of the listers before `lister_`.
 };

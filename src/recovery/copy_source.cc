@@ -9,10 +9,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Bounds the burst of a healed link, and the target's memory.
-constexpr Duration kWindowDuration = milliseconds(50);
-constexpr std::uint64_t kMinWindowSize = 16 * kKiB;
-constexpr std::uint64_t kMaxWindowSize = 16 * kMiB;
 // If the target or the link is slower than the grants, a cutover waits behind the other windows.
 constexpr Duration kMoveWindowDuration = milliseconds(5);
 constexpr std::uint64_t kMinMoveWindowSize = 2 * kChunkSize;
@@ -20,8 +16,6 @@ constexpr std::uint64_t kMaxReadAheadSize = 4 * kMiB;
 // What one turn of the event loop sends.
 constexpr std::uint64_t kMaxTurnSize = kMiB;
 constexpr std::uint64_t kMaxTurnPieceCount = 128;
-// What each further chunk of an empty run takes of the window and of a turn.
-constexpr std::uint64_t kEmptyChunkWindowSize = 2 * kKiB;
 constexpr std::size_t kMaxMarksPerPiece = 128;
 constexpr Duration kNextTurnDelay(1);  // A timer without a delay may run in the same turn.
 // A volume that is being written is sealed when the rest takes no longer than this.
@@ -51,22 +45,76 @@ CopySource::~CopySource() {
     message.set_end_copy(true);
     link_->send(message);
   }
-  if (Replica* replica = find_replica()) replica->remove_write_observer(sender_.get());
+  if (Replica* replica = find_replica()) replica->remove_write_observer(get_write_observer());
 }
 
 void CopySource::renew_grant(const pb::CopyGrant& grant, Time expires_at) {
   grant_ = grant;
   grant_expires_at_ = expires_at;
-  pacer_.set_rate(grant.bytes_per_second(), context_.runtime.get_time());
+  assign_rate();
   sample_write_rate();
   schedule_step();
+}
+
+void CopySource::assign_rate() {
+  pacer_.set_rate(is_streaming() ? 0 : grant_.bytes_per_second(), context_.runtime.get_time());
+  if (stream_) stream_->set_granted_rate(has_grant() ? grant_.bytes_per_second() : 0);
+}
+
+bool CopySource::is_streaming() const {
+  return stream_ && stream_->get_state() == StandbyStream::State::kSending;
+}
+
+WriteObserver* CopySource::get_write_observer() const {
+  return stream_ ? static_cast<WriteObserver*>(stream_.get()) : sender_.get();
+}
+
+std::uint64_t CopySource::get_written_bytes() const {
+  return (sender_ ? sender_->get_written_bytes() : 0) +
+         (stream_ ? stream_->get_written_bytes() : 0);
+}
+
+void CopySource::update_stream(Replica& replica) {
+  if (!stream_) {
+    if (!is_begun_as_standby_ || !context_.streams.is_enabled() || !context_.can_stream()) return;
+    replica.remove_write_observer(sender_.get());
+    stream_ = std::make_unique<StandbyStream>(
+        context_.runtime, context_.streams, replica, *sender_,
+        StandbyStream::Handlers{.has_replica = [this] { return find_replica() != nullptr; },
+                                // The pool may have a rate although this grant has none.
+                                .can_send =
+                                    [this] {
+                                      return context_.runtime.get_time() < grant_expires_at_ &&
+                                             !is_obsolete() &&
+                                             !is_attempt_outdated(*find_replica());
+                                    },
+                                .send_piece = std::bind_front(&CopySource::send_piece, this),
+                                .on_stopped =
+                                    [this] {
+                                      assign_rate();
+                                      schedule_step();
+                                    },
+                                .on_lag = [this] { handle_stream_lag(); }});
+    replica.add_write_observer(stream_.get());
+  }
+  stream_->update_state(next_piece_.has_value());
+  assign_rate();
+}
+
+// A burst would otherwise fill the queue before the next sample shows its rate.
+void CopySource::handle_stream_lag() {
+  written_bytes_per_second_ =
+      std::max(written_bytes_per_second_, stream_->find_lagging_write_rate().value_or(0));
+  sampled_written_bytes_ = get_written_bytes();
+  write_rate_sampled_at_ = context_.runtime.get_time();
+  context_.on_state_change(pair_id_);
 }
 
 void CopySource::sample_write_rate() {
   const Time now = context_.runtime.get_time();
   if (now - write_rate_sampled_at_ < kWriteRateInterval) return;
   const double seconds = to_seconds(now - std::exchange(write_rate_sampled_at_, now));
-  const std::uint64_t total = sender_ ? sender_->get_written_bytes() : 0;
+  const std::uint64_t total = get_written_bytes();
   const auto bytes = static_cast<double>(total - std::exchange(sampled_written_bytes_, total));
   written_bytes_per_second_ = static_cast<std::uint64_t>(bytes / seconds);
 }
@@ -144,6 +192,11 @@ pb::CopyReport CopySource::get_report() const {
   report.set_is_listed(is_listed);
   report.set_remaining_bytes(is_listed ? sender_->get_remaining_bytes()
                                        : context_.store.get_stored_bytes(pair_id_));
+  if (stream_) report.set_remaining_bytes(report.remaining_bytes() + stream_->get_queued_bytes());
+  if (is_streaming()) {
+    report.set_stream_state(stream_->find_lagging_write_rate() ? pb::CopyReport::LAGGING
+                                                               : pb::CopyReport::CURRENT);
+  }
   if (state_ >= State::kSealing && has_sent_everything()) {
     report.set_state(pb::CopyReport::CUTTING_OVER);
   } else if (link_->is_failing()) {
@@ -166,21 +219,20 @@ void CopySource::schedule_step(Duration delay) {
   step_timer_.start(delay, [this] { run_step(); });
 }
 
+bool CopySource::is_attempt_outdated(const Replica& replica) const {
+  const bool has_lost_race = state_ >= State::kSealing && replica.get_epoch() != sealed_epoch_;
+  const bool is_seal_stranded = state_ == State::kSealed && !has_grant() && !has_sent_everything();
+  // A standby begins again as a candidate, so that it reserves its size before the seal.
+  const bool is_standby = grant_.purpose() == pb::CopyGrant::STANDBY;
+  return has_lost_race || is_seal_stranded || replica.get_stored().size != begun_size_ ||
+         replica.get_stored().revert_sequence != begun_revert_sequence_ ||
+         (is_standby != is_begun_as_standby_ && state_ < State::kSealing);
+}
+
 void CopySource::run_step() {
   if (is_obsolete()) return;
   Replica& replica = *find_replica();
-  if (state_ != State::kIdle) {
-    const bool has_lost_race = state_ >= State::kSealing && replica.get_epoch() != sealed_epoch_;
-    const bool is_seal_stranded =
-        state_ == State::kSealed && !has_grant() && !has_sent_everything();
-    // A standby begins again as a candidate, so that it reserves its size before the seal.
-    const bool is_standby = grant_.purpose() == pb::CopyGrant::STANDBY;
-    if (has_lost_race || is_seal_stranded || replica.get_stored().size != begun_size_ ||
-        replica.get_stored().revert_sequence != begun_revert_sequence_ ||
-        (is_standby != is_begun_as_standby_ && state_ < State::kSealing)) {
-      restart_copy(Duration::zero());
-    }
-  }
+  if (state_ != State::kIdle && is_attempt_outdated(replica)) restart_copy(Duration::zero());
   // A target with a slow disk answers pings, which must not stop the failure detector for good.
   if (is_list_requested_ || state_ == State::kFinishing || unacknowledged_bytes_ > 0 ||
       (finder_ && finder_->is_busy())) {
@@ -188,7 +240,8 @@ void CopySource::run_step() {
     schedule_step(kPollInterval);
   }
   if (state_ == State::kIdle) begin_copy(replica);
-  if (state_ >= State::kCopying && state_ <= State::kSealed) send_data();
+  if (state_ >= State::kCopying && state_ <= State::kSealed && !is_streaming()) send_data();
+  if (state_ == State::kCopying) update_stream(replica);
   if (state_ == State::kCopying) throttle_writer(replica);
   if (state_ == State::kCopying && should_seal(replica) && !search_next_marked_block() &&
       !wait_for_repairs(replica)) {
@@ -272,16 +325,14 @@ void CopySource::begin_copy(Replica& replica) {
 std::uint64_t CopySource::compute_window_size() const {
   const std::uint64_t limit = grant_.purpose() == pb::CopyGrant::MOVE && state_ < State::kSealing
                                   ? std::clamp(pacer_.get_bytes_per(kMoveWindowDuration),
-                                               kMinMoveWindowSize, kMaxWindowSize)
-                                  : kMaxWindowSize;
-  return std::clamp(pacer_.get_bytes_per(kWindowDuration), kMinWindowSize, limit);
+                                               kMinMoveWindowSize, kMaxCopyWindowSize)
+                                  : kMaxCopyWindowSize;
+  return std::min(compute_copy_window(grant_.bytes_per_second()), limit);
 }
 
 // A message is paid for before it is sent, so that a finished copy leaves no debt.
 void CopySource::send_data() {
   const std::uint64_t window_size = compute_window_size();
-  const bool is_background =
-      grant_.purpose() != pb::CopyGrant::REMIRROR && state_ < State::kSealing;
   sender_->get_schedule().list_changes();
   request_dirty_list();
   send_block_query();
@@ -291,7 +342,7 @@ void CopySource::send_data() {
       return schedule_step(kNextTurnDelay);
     const Time now = context_.runtime.get_time();
     sender_->read_ahead(std::min(window_size, kMaxReadAheadSize),
-                        context_.read_queues.select_queue(is_background));
+                        context_.read_queues.select_queue(is_background()));
     if (!next_piece_) {
       if (search_next_sent_block()) return;
       const bool yields = should_yield();
@@ -315,22 +366,28 @@ void CopySource::send_data() {
       if (compressor_) compressor_->note_bandwidth_wait();
       return schedule_step(std::min(delay, kPollInterval));
     }
-    pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
-    ChunkSender::Piece piece = *std::exchange(next_piece_, std::nullopt);
-    // A window full of empty pieces would give the target too many for one turn.
-    const std::uint64_t size =
-        std::max({piece.get_size(), piece.header.uncompressed_size(),
-                  kBlockSize + piece.header.following_empty_count() * kEmptyChunkWindowSize});
-    unacknowledged_bytes_ += unacknowledged_sizes_.emplace_back(size);
-    turn_bytes += size;
-    if (unacknowledged_bytes_ >= kChunkSize) {
-      context_.prober.note_traffic(grant_.target(), grant_.bytes_per_second());
-    }
-    context_.copied_bytes += piece.payload.size();
-    *message.mutable_copy_data() = std::move(piece.header);
-    message.mutable_copy_data()->set_is_background(is_background);
-    send_message(message, std::move(piece.payload));
+    send_piece(*std::exchange(next_piece_, std::nullopt));
+    turn_bytes += unacknowledged_sizes_.back();
   }
+}
+
+void CopySource::send_piece(ChunkSender::Piece piece) {
+  unacknowledged_bytes_ += unacknowledged_sizes_.emplace_back(piece.get_cost());
+  if (unacknowledged_bytes_ >= kChunkSize) {
+    context_.prober.note_traffic(grant_.target(), grant_.bytes_per_second());
+  }
+  context_.copied_bytes += piece.payload.size();
+  pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
+  *message.mutable_copy_data() = std::move(piece.header);
+  message.mutable_copy_data()->set_is_background(is_background());
+  send_message(message, std::move(piece.payload));
+  if (!is_streaming()) return;
+  stream_->set_unacknowledged_bytes(unacknowledged_bytes_);
+  schedule_step(kPollInterval);
+}
+
+bool CopySource::is_background() const {
+  return grant_.purpose() != pb::CopyGrant::REMIRROR && state_ < State::kSealing;
 }
 
 // A standby leaves a saturated disk to the tenants. A reserved one does so only while its promotion
@@ -416,6 +473,7 @@ std::optional<ChunkSender::Piece> CopySource::take_piece() {
   if (state_ == State::kSealed && sender_->is_finished()) return take_marks();
   auto piece = sender_->take_piece(pacer_.get_piece_size());
   if (piece || grant_.purpose() != pb::CopyGrant::STANDBY || !sender_->is_finished() ||
+      (stream_ && stream_->get_state() != StandbyStream::State::kStopped) ||
       sender_->get_sent_watermark() >= find_replica()->get_stored().last_sequence) {
     return piece;
   }
@@ -542,6 +600,7 @@ void CopySource::handle_message(const pb::PeerMessage& message, Buffer payload) 
     unacknowledged_bytes_ -= unacknowledged_sizes_.front();
     unacknowledged_sizes_.pop_front();
   }
+  if (stream_) stream_->set_unacknowledged_bytes(unacknowledged_bytes_);
   schedule_step();
 }
 
@@ -571,11 +630,13 @@ void CopySource::handle_link_change(const PeerLink& link) {
 }
 
 void CopySource::restart_copy(Duration delay) {
-  if (Replica* replica = find_replica()) replica->remove_write_observer(sender_.get());
+  if (Replica* replica = find_replica()) replica->remove_write_observer(get_write_observer());
   attempt_scope_.cancel();
   is_flushing_ = false;
   finder_.reset();
   next_searched_offset_ = 0;
+  stream_.reset();
+  assign_rate();
   sender_.reset();
   next_piece_.reset();
   next_mark_offset_ = 0;

@@ -10,6 +10,7 @@
 #include "recovery/lost_block_finder.h"
 #include "recovery/pacer.h"
 #include "recovery/piece_compressor.h"
+#include "recovery/standby_stream.h"
 #include "recovery/write_throttle.h"
 #include "replication/lease.h"
 #include "replication/replica_table.h"
@@ -30,9 +31,11 @@ struct CopyContext {
   absl::AnyInvocable<void(Replica&, std::uint64_t)> limit_writes;
   // A copy has reached a state that placement or the controller should hear of.
   absl::AnyInvocable<void(PairId)> on_state_change;
+  absl::AnyInvocable<bool()> can_stream;  // Whether the zone's feature level permits it.
   bool compresses_pieces = true;
   std::uint64_t copied_bytes = 0;  // As sent, so after compression.
   CopyQueues read_queues;
+  StreamPool streams;
 };
 
 // Copies one replica to one candidate at the granted rate, seals the epoch, and has the candidate
@@ -76,11 +79,22 @@ class CopySource {
   [[nodiscard]] std::vector<BadBlock> list_unsent_marks(std::size_t limit) const;
   // Whether the candidate keeps data that this attempt does not read and send shortly before.
   [[nodiscard]] bool is_reusing_data() const;
+  [[nodiscard]] bool is_streaming() const;
+  [[nodiscard]] bool is_background() const;
+  // Whether the replica or the grant has changed so that the copy must begin again.
+  [[nodiscard]] bool is_attempt_outdated(const Replica& replica) const;
+  [[nodiscard]] WriteObserver* get_write_observer() const;
+  [[nodiscard]] std::uint64_t get_written_bytes() const;
   void sample_write_rate();
+  // Gives the grant's rate to the pacer, or to the stream.
+  void assign_rate();
+  void update_stream(Replica& replica);
+  void handle_stream_lag();
   void run_step();
   void begin_copy(Replica& replica);
   [[nodiscard]] std::uint64_t compute_window_size() const;
   void send_data();
+  void send_piece(ChunkSender::Piece piece);
   [[nodiscard]] bool should_yield() const;
   void compress_piece(ChunkSender::Piece& piece);
   void add_origins(pb::CopyData& data);
@@ -126,6 +140,7 @@ class CopySource {
   bool is_flushing_ = false;
   int seal_count_ = 0;
   std::unique_ptr<ChunkSender> sender_;
+  std::unique_ptr<StandbyStream> stream_;    // It observes the writes in the sender's place.
   std::unique_ptr<LostBlockFinder> finder_;  // If the candidate may have such a block.
   std::uint64_t next_searched_offset_ = 0;   // Among the marks.
   CallbackScope attempt_scope_;

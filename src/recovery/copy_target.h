@@ -63,6 +63,10 @@ class CopyTarget {
   void start_chunk_list(const Replica& replica, std::uint64_t first_index);
   void continue_chunk_list(PairId id, bool is_first_list);
   bool install_data(Replica& replica, CopyInbox::Entry& entry);
+  bool install_piece(Replica& replica, CopyInbox::Entry& entry);
+  bool install_batch(Replica& replica, CopyInbox::Entry& entry);
+  bool install_trim(const Replica& replica, ByteRange range, Sequence version);
+  void record_progress(Replica& replica, const pb::CopyData& data);
   // Both return false for lack of space.
   bool unshare_marked_block(PairId id, CopyInbox::Entry& entry, std::uint64_t offset);
   bool retain_replaced_blocks(const Replica& replica, const CopyInbox::Entry& entry);
@@ -71,6 +75,8 @@ class CopyTarget {
   [[nodiscard]] Sequence choose_version(PairId id, const pb::CopyData& data) const;
   bool clear_following_chunks(const Replica& replica, const pb::CopyData& data, Sequence version);
   bool make_room_for_install(PairId id, ByteRange range);
+  // For each of the chunks that one message changes.
+  bool make_room_for_chunk(const Replica& replica, ByteRange range);
   void install_payload(const Replica& replica, const CopyInbox::Entry& entry, Sequence version);
   void acknowledge_data(PairId id);
   bool finish_copy(Replica& replica, const pb::FinishCopy& finish);

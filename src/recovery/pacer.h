@@ -9,9 +9,18 @@
 
 namespace bulkhead {
 
+inline constexpr std::uint64_t kMaxCopyWindowSize = 16 * kMiB;
+
+// The unacknowledged bytes of a copy. Bounds the burst of a healed link, and the target's memory.
+constexpr std::uint64_t compute_copy_window(std::uint64_t bytes_per_second) {
+  return std::clamp(bytes_per_second / 20, 16 * kKiB, kMaxCopyWindowSize);
+}
+
 // Paces recovery messages by what they cost on the wire, in both directions.
 class Pacer {
  public:
+  static constexpr Duration kBurst = std::chrono::milliseconds(10);
+
   // `on_wait` is for a rate that rises on demand. It runs whenever a message has to wait.
   explicit Pacer(std::uint64_t mtu, std::function<void()> on_wait = {})
       : segment_size_(mtu - kIpAndTcpHeaderSize), on_wait_(std::move(on_wait)) {}
@@ -55,7 +64,6 @@ class Pacer {
   }
 
  private:
-  static constexpr Duration kBurst = std::chrono::milliseconds(10);
   static constexpr Duration kPieceDuration = std::chrono::milliseconds(20);
   static constexpr std::uint64_t kIpAndTcpHeaderSize = 52;
   static constexpr std::uint64_t kPacketHeaderSize = kIpAndTcpHeaderSize + 14;

@@ -63,6 +63,11 @@ std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate
   if (watermarks.get_highest() == 0) return progress;
   *progress.mutable_watermarks() = watermarks.encode();
   progress.set_oldest_listable_sequence(oldest_sequence);
+  // It lasts until a pass changes the data. Its writes were committed, so the source has them too.
+  if (const auto prefix = candidate.get_consistent_prefix();
+      prefix && prefix->max_sequence() <= begin.last_sequence()) {
+    *progress.mutable_prefix() = *prefix;
+  }
   return progress;
 }
 

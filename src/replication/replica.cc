@@ -356,6 +356,7 @@ void Replica::seal(bool is_for_peer) {
 void Replica::complete_copy(NodeId source_id, const pb::FinishCopy& finish) {
   BULKHEAD_CHECK(is_copy_target() && finish.config().epoch() == get_epoch(), "pair {:016x}", id_);
   record_.set_completed_epoch(get_epoch());
+  if (record_.has_copy_progress()) record_.mutable_copy_progress()->clear_prefix();
   set_state(is_member() ? ReplicaState::kRebuiltMember : ReplicaState::kCompleteCandidate);
   record_.set_source_node_id(source_id);
   *record_.mutable_pending_cutover() = finish.cutover();
@@ -418,6 +419,18 @@ bool Replica::update_write_origin(bool has_blocks) {
 
 void Replica::announce_write(ByteRange range) const {
   for (WriteObserver* observer : write_observers_) observer->observe_write(range);
+}
+
+void Replica::announce_append(ByteRange range, const Buffer& data) const {
+  for (WriteObserver* observer : write_observers_) observer->observe_append(range, data);
+}
+
+std::optional<pb::ConsistentPrefix> Replica::get_consistent_prefix() const {
+  if (!is_incomplete_candidate() || !record_.copy_progress().has_prefix() || record_.is_suspect() ||
+      record_.is_unverified()) {
+    return std::nullopt;
+  }
+  return record_.copy_progress().prefix();
 }
 
 }  // namespace bulkhead

@@ -37,6 +37,8 @@ class WriteObserver {
   // Whether it has yet to list changes from the store, which must then forget no trim.
   [[nodiscard]] virtual bool is_listing() const { return false; }
   virtual void observe_write(ByteRange range) = 0;
+  // Instead, for the write with the next sequence number. Without `data`, it is a trim.
+  virtual void observe_append(ByteRange range, const Buffer& /*data*/) { observe_write(range); }
 
  protected:
   ~WriteObserver() = default;
@@ -193,6 +195,8 @@ class Replica {
   [[nodiscard]] Watermarks get_watermarks() const {
     return Watermarks(record_.copy_progress().watermarks());
   }
+  // Empty unless it is an incomplete candidate that holds the volume as a crash could have left it.
+  [[nodiscard]] std::optional<pb::ConsistentPrefix> get_consistent_prefix() const;
 
   // A member without space for the config's size serves the range that it has.
   [[nodiscard]] bool is_undersized() const { return stored_.size < get_config().size_bytes(); }
@@ -344,6 +348,7 @@ class Replica {
   // Call before each write. Returns whether the record has changed.
   bool update_write_origin(bool has_blocks);
   void announce_write(ByteRange range) const;
+  void announce_append(ByteRange range, const Buffer& data) const;
 
   NodeId node_id_;
   PairId id_;

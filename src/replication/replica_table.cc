@@ -174,7 +174,7 @@ void ReplicaTable::append_write(Replica& replica, ByteRange range, Buffer data,
   BULKHEAD_CHECK(replica.can_pair() && replica.contains(range), "pair {:016x} offset={} length={}",
                  replica.get_id(), range.offset, range.length);
   if (replica.update_write_origin(/*has_blocks=*/true)) save_record(replica);
-  replica.announce_write(range);
+  replica.announce_append(range, data);
   ++replica.get_load().write_count;
   if (const auto delay = replica.get_load().write_limit.charge_write(range.length, runtime_)) {
     runtime_.schedule(*delay, replica.get_scope().wrap([this, &replica] {
@@ -481,6 +481,18 @@ void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
       }
     }
   });
+}
+
+void ReplicaTable::set_consistent_prefix(Replica& replica,
+                                         const std::optional<pb::ConsistentPrefix>& prefix) {
+  BULKHEAD_CHECK(replica.is_incomplete_copy(), "pair {:016x}", replica.get_id());
+  pb::CopyProgress& progress = *replica.record_.mutable_copy_progress();
+  if (progress.has_prefix() != prefix.has_value()) notify_change(replica.get_id());
+  progress.clear_prefix();
+  if (prefix) *progress.mutable_prefix() = *prefix;
+  unsaved_progress_ids_.erase(replica.get_id());
+  store_.set_replica_metadata(replica.get_id(),
+                              encode_record(replica.get_record(), replica.get_stored().size));
 }
 
 void ReplicaTable::cache_candidate(PairId id) {

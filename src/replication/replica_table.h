@@ -108,6 +108,8 @@ class ReplicaTable {
   void record_omitted_trims(Replica& replica, Sequence last_trim);
   // Call after the data is installed. It is saved a moment later.
   void raise_watermarks(Replica& replica, Watermarks::Span span);
+  // Logged at once, with the watermarks.
+  void set_consistent_prefix(Replica& replica, const std::optional<pb::ConsistentPrefix>& prefix);
   // Both do nothing unless the volume's replica is an incomplete candidate. One that was complete
   // may be the last copy, and is kept like a former member.
   void evict_candidate(PairId id);

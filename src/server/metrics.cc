@@ -100,6 +100,16 @@ void collect_repair_metrics(const Repairer& repairer, MetricSet& metrics) {
                     repairer.get_pending_count());
 }
 
+void collect_stream_metrics(const StreamPool& streams, MetricSet& metrics) {
+  metrics.add_counter("server_streamed_bytes_total", "Data bytes sent to standbys from memory.",
+                      streams.get_sent_bytes());
+  metrics.add_gauge("server_stream_queue_bytes", "Writes that wait in memory for their standbys.",
+                    streams.get_queued_bytes());
+  metrics.add_counter("server_stream_overflows_total",
+                      "Standbys that fell too far behind, and returned to passes.",
+                      streams.get_overflow_count());
+}
+
 void collect_scrub_metrics(const Scrubber& scrubber, MetricSet& metrics) {
   metrics.add_counter("server_scrubbed_bytes_total", "Read by scrub passes and audits.",
                       scrubber.get_read_bytes());
@@ -141,6 +151,7 @@ void collect_shard_metrics(Shard& shard, Time now, MetricSet& metrics) {
       "Ended waits of at least 0.5 s in which a volume had no write acknowledged.",
       node->get_activity().get_stall_durations());
   collect_repair_metrics(node->get_repairer(), metrics);
+  collect_stream_metrics(node->get_copies().get_streams(), metrics);
   collect_scrub_metrics(node->get_scrubber(), metrics);
 }
 

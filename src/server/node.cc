@@ -98,7 +98,9 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
           *bandwidth_account_, delay_prober_, options_.mtu,
           {.send_proposal = [this](const auto& proposal) { controller_.send_proposal(proposal); },
            .on_report_change = [this] { placement_.schedule_report(); },
-           .limit_writes = std::bind_front(&Node::limit_writes, this)}),
+           .limit_writes = std::bind_front(&Node::limit_writes, this),
+           .can_stream =
+               [this] { return controller_.get_feature_level() >= FeatureLevel::kLevel4; }}),
       copy_target_(
           runtime, store, replicas_, inbound_recovery_, io_dispatcher_.get_scheduler(),
           [this](const std::vector<PairId>& ids) { controller_.query_configs(ids); },
@@ -178,6 +180,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
 
 Status Node::start() {
   copies_.set_compression(options_.compresses_copies);
+  copies_.set_stream_memory(options_.stream_memory_limit);
   rejoin_allowance_.get_pacer().set_account(*bandwidth_account_);
   BULKHEAD_ASSIGN_OR_RETURN(
       listener, network_.listen(options_.address, std::bind_front(&Node::accept_connection, this)));

@@ -49,6 +49,7 @@ struct NodeOptions {
   std::uint64_t mtu = 1500;
   std::uint64_t log_size_limit = kMaxLogSize;     // Used only if the disk is blank.
   std::uint64_t pending_write_limit = 64 * kMiB;  // See WriteGate.
+  std::uint64_t stream_memory_limit = 64 * kMiB;  // See StreamPool.
   bool trusts_lease_clock = false;                // See RoleProver.
   bool compresses_copies = true;  // Off only in tests whose uniform data must take time to copy.
   std::vector<std::string> controllers;

@@ -201,6 +201,10 @@ class Cluster:
         wait_until(
             lambda: not self.get_recovery_status(zone)["queued_count"], "no copy is queued")
 
+    def disable_standbys(self, zone: str = "a") -> None:
+        """For a test that counts copied bytes, or whose volumes must have only two replicas."""
+        self.cli.run("recovery", "configure", "--zone", zone, "--standby", "off")
+
     def set_budget(self, budget: str, zone: str = "a") -> Any:
         return self.cli.run("recovery", "set-budget", "--zone", zone, budget)
 

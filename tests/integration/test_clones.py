@@ -35,6 +35,7 @@ def read_clone(cluster, name):
 
 def test_clones_spread_for_one_fetch_per_server_and_outlive_the_source(start_cluster):
     cluster = start_cluster(servers_per_zone=5)
+    cluster.disable_standbys()
     image_servers = create_image(cluster)
     assert get_members(create_clone(cluster, "clone-0")) == image_servers
     assert cluster.get_recovery_status()["copied_bytes_total"] == 0
@@ -57,6 +58,7 @@ def test_clones_spread_for_one_fetch_per_server_and_outlive_the_source(start_clu
 
 def test_spreading_waits_for_the_budget_and_observes_spread_groups_and_drains(start_cluster):
     cluster = start_cluster(servers_per_zone=5)
+    cluster.disable_standbys()
     image_servers = create_image(cluster)
     group = ("--spread-group", "web")
     assert get_members(create_clone(cluster, "first", *group)) == image_servers
@@ -116,6 +118,7 @@ def test_clone_has_the_layout_of_its_source(cluster):
 
 def test_segments_of_clones_spread_and_outlive_the_source(start_cluster):
     cluster = start_cluster(servers_per_zone=6)
+    cluster.disable_standbys()
     data = generate_data(5 * MIB // 2)
     image = cluster.cli.run("volume", "create", "image", "--zone", "a", "--size", len(data),
                             "--segment-size", MIB)

@@ -57,6 +57,7 @@ def test_everything_survives_an_outage_of_all_processes(start_cluster, outage):
 @pytest.mark.parametrize("outage", ["down", "kill"])
 def test_outage_of_all_processes_causes_no_copy(start_cluster, outage):
     cluster = start_cluster(zones=1, servers_per_zone=3)
+    cluster.disable_standbys()
     cluster.create_volume("volume", VOLUME_SIZE)
     uri = cluster.attach_volume("volume")
     for seed in range(2):

@@ -91,6 +91,7 @@ def test_qemu_img_compares_equal_after_the_primary_is_killed(cluster, tmp_path):
 
 
 def test_write_waits_for_the_mirror_when_the_budget_is_zero(cluster):
+    cluster.disable_standbys()
     cluster.set_budget("0")
     volume, _, handle, data = create_full_volume(cluster)
     cluster.kill_processes(volume["mirror"])

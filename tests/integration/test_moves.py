@@ -14,6 +14,7 @@ def get_members(cluster, name):
 
 
 def test_reboot_moves_only_the_written_volume_and_it_returns_by_delta(cluster):
+    cluster.disable_standbys()
     server = cluster.create_volume("written", 64 * MIB)["primary"]
     idle_names = [f"idle-{index}" for index in range(6)]
     for name in idle_names:

@@ -156,6 +156,7 @@ def test_limit_holds_after_its_burst_and_through_a_failover(cluster, option, lim
 
 def test_prioritized_volume_recovers_first_after_a_pause(start_cluster):
     cluster = start_cluster(servers_per_zone=2, recovery_budget="16MiB/s", server_bandwidth="1Gbit")
+    cluster.disable_standbys()
     volumes = attach_volumes(cluster, 3, 4 * MIB)
     # Without its priority the largest volume, which is also idle, would be the last.
     large_volume = cluster.create_volume("large", 16 * MIB)

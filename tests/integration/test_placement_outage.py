@@ -7,6 +7,7 @@ from harness import MIB, connect_nbd, generate_data, wait_until, write_range
 
 def test_writer_resumes_within_the_configured_budget_while_placement_is_down(start_cluster):
     cluster = start_cluster(recovery_budget="8MiB/s")
+    cluster.disable_standbys()
     volume = cluster.create_volume("volume", 32 * MIB)
     handle = connect_nbd(cluster.attach_volume("volume"))
     data = generate_data(32 * MIB)

@@ -74,6 +74,7 @@ def test_drain_moves_every_replica_of_volumes_that_are_written(cluster):
 # but so would a delayed server.
 @pytest.mark.parametrize("budget", ["0", pytest.param("20%", marks=pytest.mark.exclusive)])
 def test_maintenance_hands_over_primaries_without_copying(cluster, budget):
+    cluster.disable_standbys()
     cluster.set_budget(budget)
     volumes = create_attached_volumes(cluster, 12, 16 * MIB)
     server = get_members(cluster, 0)[0]

@@ -31,6 +31,7 @@ def wait_for_relay(cluster, is_relayed):
 
 def test_agent_relays_until_the_link_heals_and_not_with_a_budget_of_zero(start_cluster):
     cluster = start_cluster(netns=True)
+    cluster.disable_standbys()
     firewall = create_firewall(cluster)
     assert not cluster.create_volume("volume")["is_relayed"]
     handle = connect_nbd(cluster.attach_volume("volume"))

@@ -52,6 +52,7 @@ def test_disks_add_up_and_replicas_never_share_a_server(start_cluster):
 
 def test_reordered_disks_keep_their_nodes(start_cluster):
     cluster = start_cluster(servers_per_zone=2, disks=2, server_capacity="64MiB")
+    cluster.disable_standbys()
     data_by_uri = fill_disks(cluster, 2)
     directory = cluster.get_process(SERVER).data_directory
     cluster.stop_processes(SERVER)

@@ -113,6 +113,7 @@ def check_snapshots(cluster, contents):
 
 
 def test_snapshots_follow_a_remirror_and_a_drain_without_being_expanded(cluster):
+    cluster.disable_standbys()
     size = 8 * MIB
     handle, data, contents = create_snapshot_series(cluster, size, 5)
     volume = cluster.get_volume("db")
@@ -132,6 +133,7 @@ def test_snapshots_follow_a_remirror_and_a_drain_without_being_expanded(cluster)
 
 
 def test_snapshots_are_created_and_deleted_during_a_copy(cluster):
+    cluster.disable_standbys()
     handle, data, contents = create_snapshot_series(cluster, 16 * MIB, 2)
     cluster.set_budget("1MiB/s")
     old_mirror = cluster.get_volume("db")["mirror"]
@@ -211,6 +213,7 @@ def test_snapshot_during_a_failover_is_a_prefix_of_the_writes(cluster):
 
 def test_writer_does_not_wait_for_a_snapshot_that_only_the_target_holds(start_cluster):
     cluster = start_cluster(servers_per_zone=3)
+    cluster.disable_standbys()
     size = 32 * MIB
     cluster.create_volume("db", size)
     handle = connect_nbd(cluster.attach_volume("db"))

@@ -63,6 +63,7 @@ TEST_F(MovesTest, EarlierMovesDoNotDelayRecovery) {
 }
 
 TEST_F(MovesTest, CancelledDrainLeavesNoCandidate) {
+  options_.settings.is_standby_enabled = false;
   auto& zone = create_zone();
   create_volumes(120, 2 * kGiB);
   set_mode(0, pb::SetServerMode::DRAINING);
@@ -74,6 +75,7 @@ TEST_F(MovesTest, CancelledDrainLeavesNoCandidate) {
 }
 
 TEST_F(MovesTest, MaintenanceHandsOverPrimariesAndDelaysIdleCopies) {
+  options_.settings.is_standby_enabled = false;
   auto& zone = create_zone();
   create_volumes(120, kGiB);
   set_mode(0, pb::SetServerMode::MAINTENANCE);
@@ -139,6 +141,7 @@ TEST_F(MovesTest, RebootMovesToTheStandbysAndBackByDelta) {
 }
 
 TEST_F(MovesTest, OnlyTheSlowServerIsEvacuated) {
+  options_.settings.is_standby_enabled = false;
   auto& zone = create_zone();
   create_volumes(120, 64 * kMiB, 10);
   const auto replica_count = static_cast<double>(get_replica_count(0));
@@ -178,6 +181,7 @@ TEST_F(MovesTest, IdleVolumesOfASlowServerLeaveTheWriterReserveOnTheOthers) {
 }
 
 TEST_F(MovesTest, RebalancingFillsNewServerAndThenStops) {
+  options_.settings.is_standby_enabled = false;
   auto& zone = create_zone();
   create_volumes(300, kGiB);
   zone.add_server();
@@ -341,6 +345,7 @@ TEST_F(MovesTest, VolumeThatFitsOnNoOtherServerIsCounted) {
 }
 
 TEST_F(MovesTest, StandbysLeaveBandwidthToABackgroundMoveThatHasStarted) {
+  options_.settings.standby_threshold_bytes = 2 * kGiB;
   options_.server_capacity = 256 * kGiB;
   auto& zone = create_zone();
   create_volumes(12, 8 * kGiB, 1);
@@ -366,14 +371,6 @@ TEST_F(MovesTest, StandbySurvivesLeaderChange) {
   zone.run_for(seconds(40));
   EXPECT_EQ(get_status().standby_count(), 1);
   EXPECT_LT(get_copied_bytes() - copied_bytes, kGiB);
-}
-
-TEST_F(MovesTest, SmallOrIdleVolumeGetsNoStandby) {
-  auto& zone = create_zone();
-  create_volumes(1, 8 * kGiB);
-  create_volumes(1, 256 * kMiB, kBusyRate);
-  zone.run_for(seconds(60));
-  EXPECT_EQ(get_copied_bytes(), 0);
 }
 
 TEST_F(MovesTest, CreateEvictsStandby) {

@@ -97,7 +97,12 @@ class RandomZoneTest : public ZoneFixture, public testing::WithParamInterface<in
         !is_recent(filled_at_[get_node(target).index], seconds(10), zone_->get_time())) {
       EXPECT_LE(get_utilization(target), kMaxTargetUtilization);
     }
-    if (reason != MoveReason::kSnapshotSpace && reason != MoveReason::kMakeRoom) {
+    // Moves onto standbys are so short that their snapshots, which no reservation counts, may
+    // arrive together and overcommit a disk.
+    const bool ends_overcommitment =
+        reason == MoveReason::kOvercommit && options_.settings.is_standby_enabled;
+    if (reason != MoveReason::kSnapshotSpace && reason != MoveReason::kMakeRoom &&
+        !ends_overcommitment) {
       EXPECT_GE(get_distance(target, peer), get_distance(source, peer));
     }
     EXPECT_LE(++arrival_counts_[std::pair(id, target)], 2);
@@ -159,6 +164,13 @@ class RandomZoneTest : public ZoneFixture, public testing::WithParamInterface<in
 };
 
 TEST_P(RandomZoneTest, BackgroundMovesConverge) {
+  options_.settings.is_standby_enabled = false;
+  build_zone();
+  ASSERT_TRUE(run_moves());
+  check_no_move_remains();
+}
+
+TEST_P(RandomZoneTest, BackgroundMovesConvergeBesideStandbys) {
   build_zone();
   ASSERT_TRUE(run_moves());
   check_no_move_remains();

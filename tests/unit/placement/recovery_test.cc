@@ -85,6 +85,7 @@ TEST_F(RecoveryTest, FormerMemberWithTheSmallestDeltaIsTheTarget) {
 }
 
 TEST_F(RecoveryTest, IdleVolumeWaitsOutTheHoldDown) {
+  options_.settings.is_standby_enabled = false;
   auto& zone = create_zone();
   const PairId id = create_volumes(1, kMiB);
   zone.set_server_up(get_mirror(id), false);
@@ -95,6 +96,7 @@ TEST_F(RecoveryTest, IdleVolumeWaitsOutTheHoldDown) {
 }
 
 TEST_F(RecoveryTest, CorrelatedFailureThatHealsCopiesNoIdleVolume) {
+  options_.settings.is_standby_enabled = false;
   auto& zone = create_zone();
   create_volumes(200, kMiB);
   for (std::size_t server = 0; server < 4; ++server) zone.set_link_up(server, false);
@@ -238,6 +240,7 @@ TEST_F(RecoveryTest, NaivePolicyExceedsTheBudget) {
 }
 
 TEST_F(RecoveryTest, IdlePairWithBothMembersUpIsCopiedOnlyAfterTheLongHoldDown) {
+  options_.settings.is_standby_enabled = false;
   auto& zone = create_zone();
   const PairId id = create_volumes(1, kMiB);
   zone.set_link_up(get_mirror(id), false);
@@ -257,6 +260,7 @@ TEST_F(RecoveryTest, LongHoldDownEndsWhenThePeerGoesDown) {
 }
 
 TEST_F(RecoveryTest, WriterIsCopiedOnlyOnceItsRelayHasHadItsTime) {
+  options_.settings.is_standby_enabled = false;
   options_.is_relay_possible = true;
   auto& zone = create_zone();
   const PairId id = create_volumes(1, kMiB, kBusyRate);

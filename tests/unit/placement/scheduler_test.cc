@@ -489,6 +489,7 @@ TEST_F(SharedRackTest, RelayedPairMovesOnlyAfterTheLongHoldDown) {
     reports_[index].mutable_inventory()->mutable_replicas(0)->set_is_relayed(true);
     reports_[index].add_unreachable_node_ids(2 - index);
   }
+  scheduler_.set_settings({.is_standby_enabled = false}, now_);
   run_for(Policy().long_hold_down - seconds(1));
   EXPECT_EQ(get_granted_rate(), 0);
   run_for(seconds(10));

@@ -77,21 +77,30 @@ TEST_F(StandbyPlannerTest, ReservedStandbysCountOnceDuringABurstOfCreates) {
   EXPECT_EQ(get_status().provisioned_bytes(), expected_bytes);
 }
 
-TEST_F(StandbyPlannerTest, SmallVolumesGetStandbysOnceTheirSourceWouldTakeLongForAll) {
+TEST_F(StandbyPlannerTest, EveryVolumeThatStoresDataGetsOneHoweverSmallOrIdle) {
   options_.server_count = 3;
   options_.settings.budget = {.is_fraction = true, .value = 1};
   auto& zone = create_zone();
-  create_volumes(3, 100 * kMiB, 100);
+  create_volumes(3, kMiB);
   zone.run_for(seconds(30));
-  EXPECT_EQ(get_status().standby_count(), 0);
+  EXPECT_EQ(get_status().standby_count(), 3);
   create_volumes(87, 100 * kMiB, 100);
-  zone.run_for(seconds(60));
-  // Each of the three pairs of servers keeps three volumes without one.
-  EXPECT_EQ(get_status().standby_count(), 81);
+  zone.run_for(std::chrono::minutes(31));
+  EXPECT_EQ(get_status().standby_count(), 90);
   zone.set_server_up(0, false);
   const Time failed_at = zone.get_time();
-  ASSERT_TRUE(wait_until_healthy(seconds(10)));
+  ASSERT_TRUE(zone.run_until([&] { return zone.get_degraded_count() <= 3; }, seconds(10)));
   EXPECT_LE(to_seconds(zone.get_time() - failed_at), 1.5);
+}
+
+TEST_F(StandbyPlannerTest, StandbysFillAllPhysicalSpaceAndStay) {
+  options_.server_count = 3;
+  options_.server_capacity = 100 * kGiB;
+  auto& zone = create_zone();
+  create_volumes(99, kGiB);
+  zone.run_for(seconds(600));
+  EXPECT_EQ(get_status().standby_count(), 99);
+  EXPECT_LT(get_copied_bytes() * FluidZone::kWireEfficiency, 100.0 * kGiB);
 }
 
 TEST_F(StandbyPlannerTest, SlicesBoundEachPassAndShareHalfOfTheBudget) {

@@ -72,9 +72,21 @@ TEST_F(CopyScheduleTest, DeltaHasOneStepAndATrimOfEverythingIsListedInPages) {
   answer_with_watermark(Sequence(1));
   EXPECT_EQ(finish_in_bounded_pages(), 1);
   const ByteRange everything{0, kChunkCount * kChunkSize};
-  schedule_->add_write(everything);
+  schedule_->add_write(everything, store_->find_replica(kPairId)->last_sequence + 1);
   store_->write_zeros(kPairId, everything);
   EXPECT_EQ(finish_in_bounded_pages(), kChunkCount);
+}
+
+TEST_F(CopyScheduleTest, PassVouchesForNoWriteThatAStreamHolds) {
+  answer_with_watermark(Sequence(1));
+  EXPECT_EQ(finish_in_bounded_pages(), 0);
+  schedule_->add_write({0, kBlockSize}, Sequence(2));
+  store_.write(kPairId, 0, {1});
+  schedule_->begin_stream();
+  store_.write(kPairId, kGiB, {2});
+  store_->commit(kPairId, Sequence(3));
+  EXPECT_EQ(schedule_->take_step().value().progress, Watermarks::Span({.sequence = Sequence(2)}));
+  EXPECT_TRUE(schedule_->is_finished());
 }
 
 }  // namespace

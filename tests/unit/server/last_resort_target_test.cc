@@ -731,6 +731,7 @@ TEST_F(UnidentifiedBlockTest, WriteThatWaitsForTheSpaceOfAnImageIsReported) {
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
   world.run_for(5s);
   servers[0].grants.clear_copies();
+  world.run_for(2s);
   lose_block_and_checksum();
   remirror(0, 2);
   commit_epoch(2, 0, {0, 2});

@@ -139,6 +139,7 @@ void ScriptedZone::start_server(std::size_t index) {
           .address = host + ":1",
           .recovery_address = host + ":2",
           .bandwidth_bytes_per_second = kGiB,
+          .stream_memory_limit = stream_memory_limit,
           .compresses_copies = compresses_copies,
           .controllers = {"controller:1"},
           .placements = {"placement:1"},

@@ -108,6 +108,7 @@ class ScriptedZone {
   std::array<Server, 4> servers;
   Scrubber::Options scrub_options{.interval = std::chrono::seconds(60)};  // For later starts.
   bool compresses_copies = false;                                         // Likewise.
+  std::uint64_t stream_memory_limit = NodeOptions().stream_memory_limit;  // Likewise.
   pb::VolumeConfig config;
   pb::SnapshotPlan plan;  // The answer to every SnapshotReport.
   std::vector<pb::Proposal> proposals;

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <optional>
+
+#include "sim/system/zone.h"
+
+namespace bulkhead::sim {
+
+// Compares the consistent prefix that each standby would have after a power loss with a paired
+// member's disk (docs/copies.md). Returns the number of chunks that it has compared.
+std::uint64_t check_standby_prefixes(World& world, Verdict& verdict, const Zone& zone);
+
+}  // namespace bulkhead::sim
