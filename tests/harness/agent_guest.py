@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from harness.cli import BINARY_DIRECTORY, REPOSITORY_ROOT
-from harness.cluster import Cluster
+from harness.cluster import CRASH_PATTERN, Cluster
 from harness.linux_guest import UBLK_KERNEL, Kernel, LinuxGuest, copy_programs
 
 CONSOLE_UNIT = """[Unit]
@@ -94,8 +94,10 @@ def start_ublk_host(cluster: Cluster, directory: Path,
         wait_for_agent(guest)
         try:
             yield guest
-        finally:
+        except Exception:
             print("--- the guest's agent", *log_path.read_text().splitlines()[-40:], sep="\n")
+            raise
+        assert not CRASH_PATTERN.findall(log_path.read_text())
 
 
 def wait_for_agent(guest: LinuxGuest) -> None:

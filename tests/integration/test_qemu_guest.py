@@ -1,15 +1,18 @@
 """A Linux guest in QEMU on volumes, through virtio-blk and through the kernel's NBD client."""
 
 import contextlib
+import os
 import subprocess
 import time
 
 from harness import MIB, wait_until
 from harness.linux_guest import LinuxGuest, copy_programs
 
-# Each round writes a file and its checksum, and makes both durable.
+# How long the tests of vhost-user-blk and ublk keep writes stalled.
+STALL_SECONDS = int(os.environ.get("BULKHEAD_STALL_SECONDS", "3"))
 # Shortens the kernel's request timer from 30 s, so that it fires repeatedly in a short stall.
 KERNEL_TIMER_SECONDS = 1
+# Each round writes a file and its checksum, and makes both durable.
 WRITE_ROUND = ("head -c 256k /dev/urandom > /mnt/$((++round)) && "
                "md5sum /mnt/$round >> /mnt/checksums && sync /mnt/$round /mnt/checksums")
 VERIFY_FILES = "echo 3 > /proc/sys/vm/drop_caches && md5sum -c /mnt/checksums"

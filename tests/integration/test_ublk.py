@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import os
 import subprocess
 import time
 from pathlib import Path
@@ -11,10 +10,8 @@ import pytest
 
 from harness import MIB, connect_nbd, read_range, wait_until
 from harness.agent_guest import start_ublk_host, wait_for_agent
-from test_qemu_guest import check_file_system, create_file_system
+from test_qemu_guest import STALL_SECONDS, check_file_system, create_file_system
 
-# The test sets the kernel's request timer to 1 s, so that it fires several times in the stall.
-STALL_SECONDS = int(os.environ.get("BULKHEAD_STALL_SECONDS", "3"))
 QUEUE_DEPTH = 512
 PF_MEMALLOC_NOIO = 0x80000
 FIO = "fio --thread --ioengine=libaio --minimal --verify=crc32c --verify_fatal=1"
@@ -71,6 +68,7 @@ def upgrade_agent(guest):
 
 def stall_with_a_full_queue(cluster, guest, device):
     """The last 4 MiB of the volume are outside its file system."""
+    # The kernel's request timer then fires several times in the stall.
     guest.run_command(f"echo 1000 > {get_sys_path(device)}/queue/io_timeout")
     cluster.set_budget("0")
     primary = cluster.wait_for_health("data")["primary"]

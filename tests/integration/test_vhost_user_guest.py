@@ -2,12 +2,15 @@
 
 import contextlib
 import tempfile
+import time
 from pathlib import Path
 
 from harness import MIB, connect_nbd, read_range, wait_until
 from harness.linux_guest import MEMORY_SIZE, LinuxGuest
 from test_live_migration import call_qmp
-from test_qemu_guest import VERIFY_FILES, WRITE_ROUND, check_file_system, create_file_system
+from test_qemu_guest import (
+    STALL_SECONDS, VERIFY_FILES, WRITE_ROUND, check_file_system, create_file_system,
+)
 from test_vhost_user import attach_socket
 
 # Each round also reads the latest files from the volume.
@@ -60,16 +63,30 @@ def stall_writes(cluster):
     return primary
 
 
-def crash_agent_of_paused_guest(cluster, qmp_path):
-    def is_connected():
-        device, = (entry for entry in call_qmp(qmp_path, "query-chardev") if entry["label"] == "db")
-        return not device["filename"].startswith("disconnected")
+def is_connected(qmp_path):
+    device, = (entry for entry in call_qmp(qmp_path, "query-chardev") if entry["label"] == "db")
+    return not device["filename"].startswith("disconnected")
 
+
+def check_forced_detach(cluster, guest, qmp_path):
+    """Returns the URI of the next attachment."""
+    guest.run_command("while true; do dd if=/dev/urandom of=/dev/vda bs=4k seek=11264 count=4 "
+                      "oflag=direct status=none && touch /progress; done &")
+    wait_for_rounds(guest)
+    cluster.cli.run("volume", "detach", "data", "--force")
+    uri = cluster.attach_volume("data")
+    content = read_range(connect_nbd(uri), 16384, 44 * MIB)
+    wait_until(lambda: not is_connected(qmp_path), "the agent closes the connection", 120)
+    assert read_range(connect_nbd(uri), 16384, 44 * MIB) == content != bytes(16384)
+    return uri
+
+
+def crash_agent_of_paused_guest(cluster, qmp_path):
     call_qmp(qmp_path, "stop")
     cluster.kill_processes("agent-1")
-    wait_until(lambda: not is_connected(), "QEMU notices the crash", 120)
+    wait_until(lambda: not is_connected(qmp_path), "QEMU notices the crash", 120)
     cluster.start_processes("agent-1")
-    wait_until(is_connected, "QEMU has reconnected", 120)
+    wait_until(lambda: is_connected(qmp_path), "QEMU has reconnected", 120)
     call_qmp(qmp_path, "cont")
 
 
@@ -85,6 +102,7 @@ def test_guest_sees_no_error_through_a_failover_a_crash_an_upgrade_and_a_snapsho
         primary = stall_writes(cluster)
         guest.run_command(READ_EACH_QUEUE)
         cluster.restart_processes("agent-1")
+        time.sleep(STALL_SECONDS)
         guest.run_command(READ_EACH_QUEUE)
         cluster.kill_processes("agent-1")
         cluster.start_processes("agent-1")
@@ -106,9 +124,9 @@ def test_guest_sees_no_error_through_a_failover_a_crash_an_upgrade_and_a_snapsho
         finish_load(guest)
         guest.run_command("dd if=/dev/urandom of=/dev/vda bs=1M seek=40 count=2 oflag=direct")
         guest.run_command(f"blkdiscard -o {40 * MIB} -l {MIB} /dev/vda")
-    cluster.cli.run("volume", "detach", "data")
-    check_file_system(cluster.attach_volume("data"), tmp_path)
-    content = read_range(connect_nbd(cluster.attach_volume("data")), 2 * MIB, 40 * MIB)
+        uri = check_forced_detach(cluster, guest, qmp_path)
+    check_file_system(uri, tmp_path)
+    content = read_range(connect_nbd(uri), 2 * MIB, 40 * MIB)
     assert content[:MIB] == bytes(MIB) != content[MIB:]
 
 
