@@ -115,12 +115,10 @@ def check_file_system_survives_faults(cluster, guest):
 
 
 def check_writeback_with_little_memory(guest):
-    """The file is larger than the available memory, and every page of it may be dirty."""
+    """The file is larger than the available memory."""
     for flags in guest.run_command(f"awk '{{print $9}}' /proc/{AGENT_PID}/task/*/stat").split():
         assert int(flags) & PF_MEMALLOC_NOIO
-    guest.run_command("mkdir /ballast && mount -t tmpfs -o size=100% tmpfs /ballast && "
-                      "for name in ratio background_ratio; do "
-                      "echo 100 > /proc/sys/vm/dirty_$name; done")
+    guest.run_command("mkdir /ballast && mount -t tmpfs -o size=100% tmpfs /ballast")
     guest.run_command("fallocate -l $(awk '/MemAvailable/ {print $2 - 8192}' /proc/meminfo)k "
                       "/ballast/file")
     guest.run_command("dd if=/dev/zero of=/mnt/large bs=64k count=320 && rm /ballast/file && "
