@@ -6,9 +6,6 @@
 
 namespace bulkhead {
 
-// Whether at least a quarter of the processors that this thread may use have nothing to run.
-bool has_idle_processors();
-
 // Decides whether the event loop polls before it blocks, which saves a wakeup and costs processor
 // time (journal/event-loop.md). It polls only while events are frequent, processors are idle and
 // polling tends to find an event.

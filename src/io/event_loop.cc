@@ -14,6 +14,7 @@
 #include "common/check.h"
 #include "io/busy_poll_policy.h"
 #include "io/mailbox.h"
+#include "io/processor_load.h"
 #include "io/ring.h"
 #include "io/timer_queue.h"
 
@@ -131,7 +132,8 @@ struct EventLoop::State {
   std::vector<Callback> running_flushes;
   std::deque<BackgroundWork> background;
   std::ptrdiff_t urgent_background_count = 0;  // They are at the front.
-  BusyPollPolicy poll_policy{has_idle_processors};
+  ProcessorLoad processor_load;
+  BusyPollPolicy poll_policy{[this] { return processor_load.has_idle_processors(read_clock()); }};
   int disk_operation_count = 0;
   std::ptrdiff_t remote_request_count = 0;
   Time next_trim;
