@@ -63,4 +63,7 @@ set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS
     "libabsl-dev, libboost1.81-dev, libcurl4-openssl-dev, libexpat1-dev, libfmt-dev, \
 libgcrypt20-dev, libprotobuf-dev, libsodium-dev, libspdlog-dev, libssl-dev, libtomlplusplus-dev, \
 liburing-dev, libzstd-dev, nlohmann-json3-dev, pkgconf")
+if(BULKHEAD_HAS_IPSEC_MB)
+  string(APPEND CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS ", libipsec-mb-dev")
+endif()
 include(CPack)

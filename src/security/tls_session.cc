@@ -8,6 +8,7 @@
 #include "common/check.h"
 #include "common/types.h"
 #include "security/certificate.h"
+#include "security/gcm_provider.h"
 
 namespace bulkhead {
 namespace {
@@ -30,7 +31,7 @@ OpenSslPtr<SSL_SESSION> discard_if_expired(OpenSslPtr<SSL_SESSION> session) {
 }  // namespace
 
 OpenSslPtr<SSL_CTX> TlsSession::create_ssl_context() {
-  OpenSslPtr<SSL_CTX> result(SSL_CTX_new(TLS_method()));
+  OpenSslPtr<SSL_CTX> result(SSL_CTX_new_ex(nullptr, get_fast_gcm_query(), TLS_method()));
   SSL_CTX* context = result.get();
   // etcd 3.4 stops at TLS 1.2. Two Bulkhead processes negotiate 1.3.
   BULKHEAD_CHECK(context != nullptr &&

@@ -23,9 +23,9 @@ with_each_mix = pytest.mark.parametrize(
 class MixedZone:
     """Its control plane and the servers in `upgraded_roles` run this release."""
 
-    def __init__(self, start_cluster, upgraded_roles):
+    def __init__(self, start_cluster, upgraded_roles, **options):
         self.cluster = cluster = start_cluster(
-            program=RELEASED_PROGRAM, servers_per_zone=3, server_capacity="32MiB")
+            program=RELEASED_PROGRAM, servers_per_zone=3, server_capacity="32MiB", **options)
         disable_optional_copies(cluster)
         volume = cluster.create_volume("db", 2 * MIB)
         self.handle = connect_nbd(cluster.attach_volume("db"))
@@ -82,4 +82,14 @@ def test_copy_onto_the_former_member_keeps_the_lost_block(start_cluster, upgrade
     zone.cluster.wait_for_health("db", excluded_server=zone.source)
     zone.check_data()
     zone.cluster.kill_processes(zone.target)
+    zone.check_data()
+
+
+def test_encrypted_connections_carry_data_between_the_releases(start_cluster):
+    """The agent and the mirror use OpenSSL's AES-GCM, and the primary may use ipsec-mb's."""
+    zone = MixedZone(start_cluster, ["source"], encryption="always")
+    write_range(zone.handle, DATA[:BLOCK_SIZE], MIB)
+    write_range(zone.handle, DATA)
+    zone.check_data()
+    zone.cluster.kill_processes(zone.source)
     zone.check_data()
