@@ -94,6 +94,7 @@ void Lineage::count_unviewed_rows() {
 }
 
 Lineage::RowMap::const_iterator Lineage::find_unviewed_row() {
+  BULKHEAD_CHECK(unviewed_row_count_ > 0, "lineage {} has no unviewed row", id_);
   auto entry = rows_.lower_bound({first_unviewed_chunk_});
   while (!get_layer(entry->first.layer_number).viewers.is_empty()) ++entry;
   first_unviewed_chunk_ = entry->first.chunk_index;

@@ -82,7 +82,13 @@ std::uint64_t LineageTable::allocate_id() {
 }
 
 void LineageTable::make_room_for_row() {
-  if (table_.has_free_row() || find_collectable_lineage() == nullptr) return;
+  if (table_.has_free_row()) return;
+  // The caller's change may have freed the last such row of its lineage, at an earlier chunk.
+  while (!unviewed_ids_.empty() &&
+         find_lineage(*unviewed_ids_.begin())->get_unviewed_row_count() == 0) {
+    unviewed_ids_.erase(unviewed_ids_.begin());
+  }
+  if (find_collectable_lineage() == nullptr) return;
   Lineage& lineage = *find_collectable_lineage();
   // The caller may be changing this lineage. The totals do not include the row.
   if (!lineage.get_images().empty()) {

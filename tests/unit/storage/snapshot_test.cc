@@ -265,6 +265,36 @@ TEST(DeletedOriginTest, ThousandsTakeNoSnapshotsFromTheVolumeAndFitTheirManifest
   EXPECT_EQ(store.read(make_snapshot_id(1), 0, 2), (Tags{1, 0}));
 }
 
+TEST(FullTableTest, WriteThatFreesItsLineagesLastUnviewedRowTakesOneOfAnother) {
+  constexpr PairId kFirst(1);
+  constexpr PairId kSecond(2);
+  constexpr PairId kThird(3);
+  constexpr SnapshotId kEmpty(1);
+  constexpr SnapshotId kFilled(2);
+  SimulatedStore store(12 * kChunkSize);
+  ASSERT_TRUE(store.open().ok());
+  for (const PairId id : {kFirst, kSecond}) {
+    ASSERT_TRUE(store->create_replica(id, 4 * kChunkSize, "").ok());
+    ASSERT_TRUE(store->create_snapshot({id, kEmpty}, "").ok());
+  }
+  // No turn of the event loop follows, so nothing collects these ten rows.
+  store.write(kFirst, 0, Tags(2 * kBlocksPerChunk, 1));
+  ASSERT_TRUE(store->revert_replica({kFirst, kEmpty}).ok());
+  store.write(kSecond, 0, Tags(4 * kBlocksPerChunk, 2));
+  ASSERT_TRUE(store->create_snapshot({kSecond, kFilled}, "").ok());
+  store.write(kSecond, 0, Tags(4 * kBlocksPerChunk, 3));
+  store->delete_snapshot({kSecond, kFilled});
+  ASSERT_TRUE(store->revert_replica({kSecond, kEmpty}).ok());
+  ASSERT_TRUE(store->create_replica(kThird, 4 * kChunkSize, "").ok());
+  store.write(kThird, 0, Tags(2 * kBlocksPerChunk, 4));
+
+  const Tags tags(3 * kBlocksPerChunk, 5);
+  store.write(kFirst, kChunkSize, tags);
+  ASSERT_TRUE(store.flush());
+  ASSERT_TRUE(store.restart().ok());
+  EXPECT_EQ(store.read(kFirst, kChunkSize, tags.size()), tags);
+}
+
 // Layers must not accumulate, or the manifest would outgrow its slot.
 TEST_F(SnapshotTest, RotatingSnapshotsKeepsTheManifestSmall) {
   const PairId id(4);
