@@ -1501,7 +1501,7 @@ components:
           type: integer
           minimum: 0
         overcommit_ratio:
-          description: The multiple of a disk's capacity that may be provisioned. Above 1 it needs feature level 4
+          description: The multiple of a disk's capacity that may be provisioned. It takes effect at feature level 4
           type: number
           minimum: 1
           maximum: 20

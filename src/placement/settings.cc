@@ -38,13 +38,6 @@ Status update_settings(const pb::UpdateRecoverySettings& call, pb::PlacementReco
                       "overcommit_ratio is {}; it must be between 1 and {}", ratio,
                       kMaxOvercommitRatio);
   }
-  if (ratio > 1 && record.format_version() < to_number(FeatureLevel::kLevel4)) {
-    return make_error(
-        StatusCode::kFailedPrecondition,
-        "an overcommit_ratio of {} needs feature level 4, and the zone has {}; finish "
-        "its upgrade",
-        ratio, record.format_version());
-  }
   record.mutable_settings()->MergeFrom(call);
   return {};
 }

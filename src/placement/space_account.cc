@@ -19,7 +19,7 @@ constexpr Duration kMinFillInterval = std::chrono::seconds(5);
 std::uint64_t SpaceAccount::compute_disk_free_bytes() const {
   const std::uint64_t used_bytes = get_used_bytes() + other_used_bytes_;
   const std::uint64_t free_bytes = subtract_saturating(get_disk_capacity(), used_bytes);
-  if (!is_thin_provisioned() || !can_overcommit()) return free_bytes;
+  if (!is_thin_provisioned()) return free_bytes;
   const std::uint64_t room_bytes = get_provisioning_limit(
       subtract_saturating(get_thin_room_bytes(), get_disk_capacity() / 100 * kSafeRoomPercent),
       overcommit_ratio_);
@@ -31,7 +31,7 @@ std::uint64_t SpaceAccount::compute_disk_free_bytes() const {
 
 bool SpaceAccount::can_store(std::uint64_t size_bytes, std::uint64_t stored_bytes,
                              bool can_wait) const {
-  return !is_thin_provisioned() || !can_overcommit() ||
+  return !is_thin_provisioned() ||
          provisioned_bytes_ + other_provisioned_bytes_ + size_bytes <= get_disk_capacity() ||
          get_thin_room_bytes() >=
              stored_bytes + (can_wait ? get_disk_capacity() / 100 * kSafeRoomPercent : 0);
@@ -60,6 +60,7 @@ void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
       report.has_unwritten_bytes() ? std::optional(report.unwritten_bytes()) : std::nullopt;
   thin_room_bytes_ =
       report.has_thin_room_bytes() ? std::optional(report.thin_room_bytes()) : std::nullopt;
+  update_limit();
   if (can_overcommit()) sample_room(now);
   committed_bytes_ = report.committed_bytes();
   std::uint64_t provisioned_bytes = report.provisioned_bytes();

@@ -36,7 +36,7 @@ class SpaceAccount {
   void set_capacity(std::uint64_t capacity_bytes, double overcommit_ratio) {
     physical_capacity_bytes_ = capacity_bytes;
     overcommit_ratio_ = overcommit_ratio;
-    capacity_bytes_ = get_provisioning_limit(capacity_bytes, overcommit_ratio);
+    update_limit();
   }
   // The node shares the capacity of `node_count` nodes, of which the others use `used_bytes` and
   // have reported `provisioned_bytes`.
@@ -78,7 +78,10 @@ class SpaceAccount {
     return pool_node_count_ * physical_capacity_bytes_;
   }
   [[nodiscard]] std::uint64_t get_committed_bytes() const { return committed_bytes_; }
-  [[nodiscard]] bool is_thin_provisioned() const { return overcommit_ratio_ > 1; }
+  // The ratio applies from feature level 4.
+  [[nodiscard]] bool is_thin_provisioned() const {
+    return overcommit_ratio_ > 1 && can_overcommit();
+  }
   // Whether the disk could not store all that is provisioned on it.
   [[nodiscard]] bool may_fill_up() const {
     return provisioned_bytes_ + other_provisioned_bytes_ > get_disk_capacity();
@@ -147,7 +150,7 @@ class SpaceAccount {
   }
   // From 0 to 1 in a zone with thin provisioning, and otherwise 0.
   [[nodiscard]] double get_physical_utilization() const {
-    if (!is_thin_provisioned() || !can_overcommit()) return 0;
+    if (!is_thin_provisioned()) return 0;
     return 1 - static_cast<double>(get_thin_room_bytes()) /
                    static_cast<double>(std::max<std::uint64_t>(get_disk_capacity(), 1));
   }
@@ -180,6 +183,10 @@ class SpaceAccount {
 
   [[nodiscard]] std::uint64_t compute_disk_free_bytes() const;
   void sample_room(Time now);
+  void update_limit() {
+    capacity_bytes_ = get_provisioning_limit(physical_capacity_bytes_,
+                                             is_thin_provisioned() ? overcommit_ratio_ : 1);
+  }
 
   std::uint64_t capacity_bytes_ = 0;
   std::uint64_t physical_capacity_bytes_ = 0;

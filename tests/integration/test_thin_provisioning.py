@@ -17,7 +17,9 @@ def set_ratio(cluster, ratio):
 
 
 def create_attached_volume(cluster, name, size=len(DATA)):
-    cluster.create_volume(name, size)
+    # The servers of a new zone may not have reached its feature level yet.
+    wait_until(lambda: cluster.cli.try_run("volume", "create", name, "--zone", "a", "--size",
+                                           size).returncode == 0, f"{name} is created")
     return connect_nbd(cluster.attach_volume(name))
 
 
