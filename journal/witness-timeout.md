@@ -27,8 +27,18 @@ A copy already refuses a source that is behind its watermark. That was not enoug
 | Send every node the waiting pairs' ids | 60 dead servers of 6,000 have 28,000 pairs, which is 1.3 GB in all (calculated) |
 | Send every node the dead nodes' ids, and wait for all that are not down | Chosen. Each answers with a few entries |
 
-A standby whose server is down too cannot be heard, and does not hold the release up. Nor can one that placement has evicted. The simulator showed that when a member restarted within
-the 1.5 s in which placement still took its dead peer for alive. `witness_timeout.pml` shows that a survey must not outlive a registration of the member (`REUSE_SURVEY`).
+A standby whose server is down too cannot be heard, and does not hold the release up. `witness_timeout.pml` shows that a survey must not outlive a registration of the member (`REUSE_SURVEY`).
+
+### An evicted standby
+
+When a member restarted within the 1.5 s in which placement still took its dead peer for alive, placement judged the standby by the old image's inventory and evicted it. The survey then heard nothing.
+
+| Option | Why not |
+|---|---|
+| Placement evicts nothing of a pair with an unproven member | It is not trusted with safety, and the holder also evicts for space and by age |
+| The holder refuses to evict | It does not know that a member is unproven, and a write that needs the space would wait |
+| Store the watermark at the eviction | A new kind of record on disk, for the case that the holder also restarts before the survey |
+| The holder keeps the watermark in memory | Chosen. It covers every cause of a deletion, and a watermark never becomes false within its history |
 
 ## Backups
 

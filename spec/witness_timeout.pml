@@ -12,6 +12,7 @@
 #define SKIP_SURVEY 2
 #define REUSE_SURVEY 3
 #define RELEASE_UNVERIFIED 4
+#define FORGET_EVICTED 5
 #ifndef BUG
 #define BUG 0
 #endif
@@ -25,6 +26,7 @@ byte acknowledged_sequence; /* The peer has all of these writes. */
 byte last_sequence, integrity, incarnation;
 bool is_registered = true, is_waived, is_peer_up = true;
 byte mark, watermark; /* Of the controller and of the standby. Both lag. */
+bool is_evicted; /* The standby's node then has its watermark, and no data. */
 bool has_damaged_log; /* For the property. */
 
 #define IDLE 0
@@ -46,7 +48,8 @@ inline restart() {
 active proctype Member() {
   do
   :: d_step { is_paired && last_sequence < MAX_SEQUENCE -> last_sequence++; acknowledged_sequence++ }
-  :: d_step { is_paired -> watermark = last_sequence }
+  :: d_step { is_paired -> watermark = last_sequence; is_evicted = false }
+  :: d_step { is_evicted = true }
   :: d_step { is_registered && mark < last_sequence -> mark = last_sequence }
   :: d_step { incarnation < MAX_INCARNATION -> restart() }
   :: d_step { incarnation < MAX_INCARNATION && last_sequence > 0 -> restart(); last_sequence-- }
@@ -94,7 +97,7 @@ active proctype Controller() {
   :: d_step {
       phase == SURVEYING ->
       phase = ANSWERED;
-      surveyed_watermark = (BUG == SKIP_SURVEY -> 0 : watermark)
+      surveyed_watermark = (BUG == SKIP_SURVEY || (is_evicted && BUG == FORGET_EVICTED) -> 0 : watermark)
     }
   :: d_step {
       phase == ANSWERED ->

@@ -28,13 +28,19 @@ void RestoredMember::power_off_members() {
   peer_->power_off();
 }
 
-void RestoredMember::restart_victim() {
+void RestoredMember::restart_victim(bool evicts_standbys) {
   const bool is_refutable = std::ranges::all_of(final_sequences_, [this](const auto& entry) {
     const Sequence image_sequence = image_sequences_[entry.first];
     return entry.second == image_sequence || find_standby_watermark(entry.first) > image_sequence;
   });
   spdlog::debug("OLD DISK of {}: {}", victim_.get_name(), is_refutable);
   if (is_refutable) victim_.roll_back(std::move(image_));
+  if (evicts_standbys) {
+    for (const auto& [id, sequence] : final_sequences_) {
+      for (Shard* shard : zone_.list_shards())
+        shard->get_node()->get_replicas().evict_candidate(id);
+    }
+  }
   victim_.start();
   for (const auto& host : zone_.get_control_hosts()) host->start();
 }

@@ -21,9 +21,8 @@ class RestoredMember {
   void take_image();
   void power_off_members();
   // Starts the victim and the controllers. The victim has the image if a standby is ahead of it in
-  // each of the pairs that have changed. Call it once placement has noticed the power loss, because
-  // until then it may evict the standbys.
-  void restart_victim();
+  // each of the pairs that have changed. Placement or a lack of space may then evict that standby.
+  void restart_victim(bool evicts_standbys);
 
  private:
   // Of the victim's pairs with the peer.

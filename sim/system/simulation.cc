@@ -347,8 +347,8 @@ class Simulation {
     member.take_image();
     run_guests(2s);
     member.power_off_members();
-    run_for(3s);
-    member.restart_victim();
+    run_for(random_.draw_duration(0s, 3s));
+    member.restart_victim(/*evicts_standbys=*/random_.draw_chance(0.3));
     for (const auto& restart_agent : workload_.agent_restarters) restart_agent();
     run_guests(10s);
     zone_.start();

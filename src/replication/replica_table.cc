@@ -563,6 +563,7 @@ bool ReplicaTable::try_delete_replica(Replica& replica, const DisposalFacts& fac
   if (replica.is_image()) {
     images_.delete_image(replica, /*is_purge=*/cause == Cause::kTombstone);
   } else if (progress.watermarks().empty()) {
+    if (cause != Cause::kTombstone) trust_.record_deletion(replica);
     erase_replica(id);
     cause == Cause::kTombstone ? store_.purge_replica(id) : store_.delete_replica(id);
   } else {

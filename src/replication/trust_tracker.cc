@@ -8,6 +8,22 @@
 #include "replication/replica_table.h"
 
 namespace bulkhead {
+namespace {
+
+// Many times the standbys of one node, in 1 MiB.
+constexpr std::size_t kMaxDeletedCopyCount = 16'000;
+
+}  // namespace
+
+TrustTracker::CopyEvidence::CopyEvidence(const Replica& copy)
+    : primary_id(copy.get_config().primary().node_id()),
+      mirror_id(copy.get_config().mirror().node_id()) {
+  const PairHistory history = copy.get_history();
+  position.set_volume_id(copy.get_id());
+  position.set_history_id(history.get_id());
+  position.set_cutover_epoch(history.get_cutover_epoch());
+  position.set_watermark(copy.get_watermarks().get_highest());
+}
 
 bool TrustTracker::has_no_known_loss(const Replica& replica) const {
   if (replica.is_undersized() && is_bug_injected("require_full_size")) return false;
@@ -103,25 +119,26 @@ void TrustTracker::record_missing_write(Replica& replica, Sequence sequence) {
   replicas_.unpair_replica(replica);
 }
 
+void TrustTracker::record_deletion(const Replica& replica) {
+  if (replica.get_role() != ReplicaRole::kCandidate || is_bug_injected("forget_deleted_copy"))
+    return;
+  if (deleted_copies_.size() == kMaxDeletedCopyCount) deleted_copies_.pop_front();
+  deleted_copies_.emplace_back(replica);
+}
+
 pb::CopySurveyReply TrustTracker::answer_survey(const pb::CopySurvey& survey) const {
   const absl::flat_hash_set<std::uint64_t> member_ids(survey.member_node_ids().begin(),
                                                       survey.member_node_ids().end());
   pb::CopySurveyReply reply;
   reply.set_number(survey.number());
+  const auto add_copy = [&](const CopyEvidence& copy) {
+    if (member_ids.contains(copy.primary_id) || member_ids.contains(copy.mirror_id))
+      *reply.add_copies() = copy.position;
+  };
   for (const auto& [id, replica] : replicas_.get_replicas()) {
-    const pb::VolumeConfig& config = replica.get_config();
-    if (replica.get_role() != ReplicaRole::kCandidate ||
-        (!member_ids.contains(config.primary().node_id()) &&
-         !member_ids.contains(config.mirror().node_id()))) {
-      continue;
-    }
-    const PairHistory history = replica.get_history();
-    pb::CopyPosition& copy = *reply.add_copies();
-    copy.set_volume_id(id);
-    copy.set_history_id(history.get_id());
-    copy.set_cutover_epoch(history.get_cutover_epoch());
-    copy.set_watermark(replica.get_watermarks().get_highest());
+    if (replica.get_role() == ReplicaRole::kCandidate) add_copy(CopyEvidence(replica));
   }
+  std::ranges::for_each(deleted_copies_, add_copy);
   return reply;
 }
 

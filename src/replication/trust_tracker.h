@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
+
 #include "protocol/membership.pb.h"
 #include "replication/replica.h"
 
@@ -41,6 +43,8 @@ class TrustTracker {
 
   // Applies decide_trust() to a member.
   void weigh_evidence(Replica& replica, const TrustEvidence& evidence);
+  // Call before a replica is deleted. The watermark of a copy refutes an old disk without its data.
+  void record_deletion(const Replica& replica);
   [[nodiscard]] pb::CopySurveyReply answer_survey(const pb::CopySurvey& survey) const;
   void apply_waiver(const pb::WitnessWaiver& waiver);
   // Both take the controller's word; see Registered.
@@ -51,6 +55,13 @@ class TrustTracker {
   void update_stored_witnesses(PairId id);
 
  private:
+  struct CopyEvidence {
+    explicit CopyEvidence(const Replica& copy);
+    NodeId primary_id;
+    NodeId mirror_id;
+    pb::CopyPosition position;
+  };
+
   void set_checked(Replica& replica, bool is_checked);
   void record_missing_write(Replica& replica, Sequence sequence);
 
@@ -62,6 +73,7 @@ class TrustTracker {
   std::uint64_t previous_incarnation_ = 0;
   // The last news of each. A statement stays a witness for this process if the peer returns.
   absl::flat_hash_map<NodeId, pb::AbsentNode> absent_peers_;
+  std::deque<CopyEvidence> deleted_copies_;  // The oldest first.
 };
 
 }  // namespace bulkhead

@@ -70,7 +70,8 @@ add_model_controls(history MACROS HAS_OLD_DISK=1 BUGS
                    IGNORE_CLIENT_EVIDENCE DELETE_ON_REMOVAL ASSUME_PROOF)
 
 add_model_test(witness_timeout old_disk holds)
-add_model_controls(witness_timeout BUGS IGNORE_MARK SKIP_SURVEY REUSE_SURVEY RELEASE_UNVERIFIED)
+add_model_controls(witness_timeout BUGS IGNORE_MARK SKIP_SURVEY REUSE_SURVEY RELEASE_UNVERIFIED
+                   FORGET_EVICTED)
 
 add_model_test(images bit_rot holds)
 add_model_controls(images BUGS REUSE_IN_PLACE DELETE_AT_CUTOVER RELEASE_BY_SOURCE FORGET_UNCOMMITTED

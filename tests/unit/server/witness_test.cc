@@ -381,6 +381,18 @@ TEST_F(WitnessWaiverTest, ImageFromBeforeTheStandbysWatermarkIsRefused) {
   EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kSuspect);
 }
 
+TEST_F(WitnessWaiverTest, ImageFromBeforeTheWatermarkOfAnEvictedStandbyIsRefused) {
+  const sim::Medium::Image image = servers[0].medium->get_image();
+  ASSERT_TRUE(write_value(writer_, kWitnessedBlock, 'b'));
+  update_standby();
+  crash_members_and_writer();
+  servers[2].shard->get_node()->get_replicas().evict_candidate(kVolumeId);
+  ASSERT_EQ(find_replica(2), nullptr);
+  servers[0].medium->restore(image);
+  release_primary();
+  EXPECT_EQ(find_replica(0)->get_integrity(), Integrity::kSuspect);
+}
+
 TEST_F(WitnessWaiverTest, ImageFromBeforeTheControllersMarkIsRefused) {
   lose_last_write();
   servers[0].is_rolled_back = true;
