@@ -40,6 +40,11 @@ When a member restarted within the 1.5 s in which placement still took its dead 
 | Store the watermark at the eviction | A new kind of record on disk, for the case that the holder also restarts before the survey |
 | The holder keeps the watermark in memory | Chosen. It covers every cause of a deletion, and a watermark never becomes false within its history |
 
+## When it starts
+
+The first rule was a majority of the server's other peers. With three domains, half of a survivor's peers are in a dead domain, so the timeout never started: 96 of 120 volumes stayed unavailable.
+Peers that can fail together with the awaited one no longer count. Any majority can still be out of reach, as when two domains are dead, so the delay is also bounded. It only spares copies, and safety does not depend on it.
+
 ## Backups
 
 A backup of etcd omits the setting. A restore could otherwise renew a statement that the operator has withdrawn, at the moment when the controller's marks are old too.

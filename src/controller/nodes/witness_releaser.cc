@@ -1,5 +1,6 @@
 #include "controller/nodes/witness_releaser.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include "common/injected_bug.h"
@@ -13,6 +14,16 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 100ms;
 constexpr std::size_t kMaxItemsPerTick = 16'000;
+// A timeout starts after this long even if most peers are still away.
+constexpr Duration kMaxStartDelay = 2min;
+
+bool can_fail_together(const pb::NodeDescription& left, const pb::NodeDescription& right) {
+  const auto is_same_label = [](const std::string& first, const std::string& second) {
+    return !first.empty() && absl::EqualsIgnoreCase(first, second);
+  };
+  return left.member().server_name() == right.member().server_name() ||
+         is_same_label(left.rack(), right.rack()) || is_same_label(left.domain(), right.domain());
+}
 
 }  // namespace
 
@@ -102,8 +113,8 @@ std::size_t WitnessReleaser::update_waits(const NodeState& node, WaitingPairs& o
   std::size_t item_count = 1 + node.conditions.size();
   for (auto& [wait, ids] : list_waiting_pairs(node)) {
     item_count += zone_.volumes.get_node_usage(wait.node_id).volume_counts_by_peer.size();
-    if (!have_other_peers_returned(wait)) continue;
-    const Time started_at = previous_times.try_emplace(wait, now).first->second;
+    Time started_at = previous_times.try_emplace(wait, now + kMaxStartDelay).first->second;
+    if (started_at > now && have_other_peers_returned(wait)) started_at = now;
     // If the release has no effect, the wait starts again.
     if (now - started_at >= zone_.witness_timeout && is_peer_still_down(wait)) {
       overdue_pairs.emplace(wait, std::move(ids));
@@ -130,15 +141,16 @@ WitnessReleaser::WaitingPairs WitnessReleaser::list_waiting_pairs(const NodeStat
   return pairs;
 }
 
-// While most of them are away, the zone is still starting, and the awaited peer may be too.
+// While most of them are away, the zone is still starting, and the awaited peer may be too. Those
+// that fail together with it do not count: its domain has half of the node's peers.
 bool WitnessReleaser::have_other_peers_returned(const Wait& wait) const {
-  const std::string awaited_name = zone_.nodes.get_server_name(wait.peer_id);
+  const pb::NodeDescription& awaited = zone_.nodes.find(wait.peer_id)->record.description();
   std::size_t peer_count = 0;
   std::size_t up_count = 0;
   for (const auto& [id, count] : zone_.volumes.get_node_usage(wait.node_id).volume_counts_by_peer) {
     if (!zone_.nodes.is_in_service(id)) continue;
     const NodeState& peer = *zone_.nodes.find(id);
-    if (peer.get_member().server_name() == awaited_name) continue;
+    if (can_fail_together(peer.record.description(), awaited)) continue;
     ++peer_count;
     if (peer.is_up()) ++up_count;
   }

@@ -200,6 +200,31 @@ TEST_F(WitnessTimeoutTest, StartsOnceMostOtherPeersHaveReturned) {
   EXPECT_TRUE(is_released_within(5s));
 }
 
+TEST_F(WitnessTimeoutTest, DoesNotWaitForTheOtherPeersInTheAwaitedDomain) {
+  FakeNode& other_peer = get_node(NodeId(3));
+  for (FakeNode* node : {&primary_, &other_peer}) {
+    node->description.set_domain("room-1");
+    node->reconnect();
+  }
+  mirror_.propose(pb::Proposal::CUTOVER, create_volume("other"), Epoch(1), NodeId(3));
+  world_.run_for(2s);
+  set_timeout(5s);
+  other_peer.process.pause();
+  lose_power();
+  EXPECT_FALSE(is_released_within(5s));
+  EXPECT_TRUE(is_released_within(5s));
+}
+
+TEST_F(WitnessTimeoutTest, StartsAfterTwoMinutesIfMostOtherPeersStayDown) {
+  mirror_.propose(pb::Proposal::CUTOVER, create_volume("other"), Epoch(1), NodeId(3));
+  world_.run_for(2s);
+  set_timeout(5s);
+  get_node(NodeId(3)).process.pause();
+  lose_power();
+  EXPECT_FALSE(is_released_within(2min + 5s));
+  EXPECT_TRUE(is_released_within(5s));
+}
+
 TEST_F(WitnessTimeoutTest, NeverAppliesDuringAnUnacceptedRebuild) {
   set_timeout(1s);
   lose_etcd(read_all_keys());
