@@ -102,7 +102,7 @@ void LeaderTerm::start_services() {
                      .on_member_changed = [this](VolumeId id) { configs_->check_failover(id); },
                      .on_proposal =
                          [this](NodeId id, const pb::Proposal& proposal) {
-                           configs_->handle_proposal(id, proposal);
+                           configs_->receive_proposal(id, proposal);
                          },
                      .settle_proposals =
                          [this](NodeId id, Callback on_settled) {

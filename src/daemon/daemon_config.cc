@@ -66,6 +66,9 @@ DaemonConfig DaemonConfig::read_keys(ConfigReader& config) {
 Result<DaemonConfig> DaemonConfig::load(ConfigReader& config, Role role, std::string_view zone) {
   DaemonConfig result = read_keys(config);
   BULKHEAD_RETURN_IF_ERROR(config.finish());
+  // No request waits for their wakeups, and a large zone's heartbeats would keep them polling.
+  if ((role == Role::kController || role == Role::kPlacement) && !config.has_key("busy_poll"))
+    result.loop_options.busy_poll_limit = {};
 
   const TlsFiles& files = result.tls_files;
   BULKHEAD_ASSIGN_OR_RETURN(tls, TlsContext::load(files));

@@ -16,6 +16,7 @@ namespace bulkhead {
 struct ServiceContext {
   std::filesystem::path notify_socket;
   FileDescriptor stored_descriptor = FileDescriptor();
+  bool uses_huge_pages = false;  // As in deploy/systemd/bulkhead@controller.service.d.
 };
 
 // Starts `arguments` in a session of its own, with its output appended to `log_path`.

@@ -75,7 +75,8 @@ Status Supervisor::launch_process(const ProcessSpec& process,
   }
   BULKHEAD_ASSIGN_OR_RETURN(
       pid, spawn_detached(arguments, config_path.parent_path(), get_log_path(process),
-                          {get_notify_socket_path(process), std::move(stored_descriptor)}));
+                          {get_notify_socket_path(process), std::move(stored_descriptor),
+                           process.role == Role::kController || process.role == Role::kPlacement}));
   BULKHEAD_ASSIGN_OR_RETURN(handle, ProcessHandle::open(pid));
   // The file means nothing after a reboot, so it needs no fsync.
   const fs::path pid_path = get_run_path(process, "pid");

@@ -8,7 +8,7 @@ namespace bulkhead {
 
 struct ThreadedNetworkOptions {
   // A listener starts its threads once it has this many connections, handshakes included.
-  std::size_t min_connection_count = 1500;
+  std::size_t min_connection_count = 200;
   std::size_t thread_count = 4;
 };
 

@@ -388,6 +388,10 @@ bool CopyPlanner::has_better_target(const Task& task, Time now) const {
   if (!task.is_degraded() || task.target_change_count >= kMaxTargetChangeCount ||
       assignment.is_cutting_over)
     return false;
+  // A storm promotes mostly current standbys, and looking for a better one would double a pass.
+  if (assignment.remaining_bytes <=
+      std::min(kMinUsefulBytes, task.stored_bytes / kCurrentCopyDivisor))
+    return false;
   const auto is_better = [&](NodeIndex index) {
     const Node& node = zone_.get_node(index);
     return index != assignment.target && node.is_reporting &&

@@ -24,6 +24,7 @@ class HolderIndex {
     entry->second.erase(std::ranges::find(entry->second, node));
     if (entry->second.empty()) nodes_.erase(entry);
   }
+  void prefetch_holders(PairId pair_id) const { nodes_.prefetch(pair_id); }
   // In ascending order.
   void append_holders(PairId pair_id, std::vector<NodeIndex>& holders) const {
     const auto entry = nodes_.find(pair_id);

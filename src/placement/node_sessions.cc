@@ -58,7 +58,8 @@ void NodeSessions::add_connection(std::unique_ptr<Connection> connection,
 
 void NodeSessions::handle_frame(SessionId id, const Frame& frame) {
   Session& session = sessions_.at(id);
-  pb::NodeToPlacement message;
+  auto storage = std::make_unique<Message>();
+  pb::NodeToPlacement& message = **storage;
   const bool is_parsed = frame.parse_into(message);
   if (is_parsed && !message.has_report()) return;
   pb::NodeReport& report = *message.mutable_report();
@@ -82,7 +83,7 @@ void NodeSessions::handle_frame(SessionId id, const Frame& frame) {
 
   if (session.pending_reports.empty()) {
     pending_sessions_.emplace_back(id, session.active_at);
-  } else if (pb::NodeReport& previous = session.pending_reports.back();
+  } else if (pb::NodeReport& previous = *(*session.pending_reports.back())->mutable_report();
              !report.has_changes() && !report.is_full() && !previous.has_changes() &&
              !previous.is_full()) {
     carry_over_lists(previous, report);
@@ -91,7 +92,7 @@ void NodeSessions::handle_frame(SessionId id, const Frame& frame) {
   // No answer may precede the first report, which can begin another stream.
   const bool is_due = (report.has_description() && report.stream_id() != 0) ||
                       session.pending_reports.size() >= kMaxPendingReportCount;
-  session.pending_reports.push_back(std::move(report));
+  session.pending_reports.push_back(std::move(storage));
   if (is_due) apply_pending_reports(session, session.active_at);
   request_run();
 }
@@ -121,7 +122,8 @@ void NodeSessions::request_run() {
 
 std::size_t NodeSessions::apply_pending_reports(Session& session, Time now) {
   std::size_t entry_count = 0;
-  for (const pb::NodeReport& report : std::exchange(session.pending_reports, {})) {
+  for (const std::unique_ptr<Message>& message : std::exchange(session.pending_reports, {})) {
+    const pb::NodeReport& report = (*message)->report();
     scheduler_.handle_report(*session.node, report, now);
     entry_count += count_entries(report);
   }

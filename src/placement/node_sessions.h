@@ -12,6 +12,7 @@
 #include "io/network.h"
 #include "placement/node_directory.h"
 #include "placement/scheduler.h"
+#include "protocol/arena_message.h"
 
 namespace bulkhead::placement {
 
@@ -30,6 +31,7 @@ class NodeSessions {
 
  private:
   using SessionId = std::uint64_t;
+  using Message = ArenaMessage<pb::NodeToPlacement, 2 * kKiB>;
 
   struct Receipt {
     std::uint64_t report_number = 0;
@@ -41,7 +43,7 @@ class NodeSessions {
     NodeId node_id;
     std::optional<NodeIndex> node;
     // Of a backlog of whole lists, only the last is applied.
-    std::vector<pb::NodeReport> pending_reports;
+    std::vector<std::unique_ptr<Message>> pending_reports;
     std::optional<Receipt> unconfirmed_receipt;
     std::optional<Receipt> confirmed_receipt;
   };

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <queue>
 
+#include "common/prefetch.h"
+
 namespace bulkhead::placement {
 
 Task& RecoveryQueue::intern_task(PairId pair_id) {
@@ -20,6 +22,11 @@ Task* RecoveryQueue::find_task(PairId pair_id) {
 const Task* RecoveryQueue::find_task(PairId pair_id) const {
   const auto found = tasks_.find(pair_id);
   return found == tasks_.end() ? nullptr : &found->second;
+}
+
+void RecoveryQueue::prefetch_tasks(std::span<const PairId> pair_ids) const {
+  for (const PairId pair_id : pair_ids) tasks_.prefetch(pair_id);
+  for (const PairId pair_id : pair_ids) prefetch_object(find_task(pair_id));
 }
 
 void RecoveryQueue::unlink_task(Task& task) {
@@ -158,6 +165,8 @@ std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,
     Cursor cursor = heap.top();
     heap.pop();
     ++examined_count;
+    if (const auto successor = std::next(cursor.position); successor != cursor.list->end())
+      prefetch_object(successor->second);
     const Visit next = visit(*cursor.position->second);
     if (next == Visit::kStop) break;
     const bool is_skipped = next == Visit::kSkipSource && cursor.position->second->links.source;

@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <span>
 #include <tuple>
 
 #include "placement/task.h"
@@ -48,6 +49,8 @@ class RecoveryQueue {
 
   [[nodiscard]] Task* find_task(PairId pair_id);
   [[nodiscard]] const Task* find_task(PairId pair_id) const;
+  // Loads the tasks into the cache. See kPrefetchBatchSize.
+  void prefetch_tasks(std::span<const PairId> pair_ids) const;
   [[nodiscard]] const BlockedTasks& get_blocked_tasks() const { return blocked_; }
   // Those that wait for space and have no node being cleared, the most urgent and smallest first.
   [[nodiscard]] const auto& get_tasks_without_space() const { return without_space_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/prefetch.h"
 #include "common/saturating.h"
 #include "placement/reported_list.h"
 #include "protocol/report_encoder.h"
@@ -27,9 +28,27 @@ auto get_urgency(const pb::ReplicaReport& replica) {
                     replica.is_relay_possible(), replica.size_bytes());
 }
 
+// The pairs whose tasks a report of changes affects.
+std::vector<PairId> list_changed_pairs(const pb::NodeReport& report) {
+  std::vector<PairId> ids;
+  if (!report.has_changes()) return ids;
+  ids.reserve(report.degraded_replicas_size() + report.changes().removed_degraded_ids_size() +
+              report.copies_size());
+  for (const auto& replica : report.degraded_replicas()) ids.emplace_back(replica.volume_id());
+  for (const std::uint64_t id : report.changes().removed_degraded_ids()) ids.emplace_back(id);
+  for (const pb::CopyReport& copy : report.copies()) ids.emplace_back(copy.volume_id());
+  return ids;
+}
+
 }  // namespace
 
+void TaskTracker::prefetch_tasks(std::span<const PairId> pair_ids) const {
+  for (const PairId pair_id : pair_ids) zone_.prefetch_copy_holders(pair_id);
+  queue_.prefetch_tasks(pair_ids);
+}
+
 void TaskTracker::apply_report(Node& node, const pb::NodeReport& report, Time now) {
+  prefetch_tasks(list_changed_pairs(report));
   NodeReports& reports = get_reports(node.index);
   const absl::btree_set<PairId> rejected_ids = std::exchange(reports.rejected_ids, {});
   if (!report.is_degraded_list_omitted()) apply_degraded_replicas(node, report, now);
@@ -90,6 +109,7 @@ void TaskTracker::follow_nodes(Time now) {
     std::vector<PairId> pair_ids(node.missed_pair_ids.begin(), node.missed_pair_ids.end());
     std::ranges::sort(pair_ids);  // The order of a hash set differs between runs.
     count += pair_ids.size();
+    prefetch_tasks(pair_ids);
     for (const PairId pair_id : pair_ids) {
       Task& task = *queue_.find_task(pair_id);
       const Survivor survivor = *std::ranges::find(task.survivors, node.index, &Survivor::peer);

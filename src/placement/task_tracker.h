@@ -84,6 +84,7 @@ class TaskTracker {
     std::optional<std::uint64_t> settled_version;
   };
 
+  void prefetch_tasks(std::span<const PairId> pair_ids) const;
   NodeReports& get_reports(NodeIndex node);
   [[nodiscard]] bool is_removed_member(const Task& task, const Survivor& survivor) const;
   void remove_lost_member(NodeIndex node, Time now);

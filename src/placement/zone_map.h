@@ -107,6 +107,10 @@ class ZoneMap {
   [[nodiscard]] std::vector<NodeIndex> find_copy_holders(PairId pair_id) const;
   // Those, and the former members that only wait for audits.
   [[nodiscard]] std::vector<NodeIndex> find_delta_targets(PairId pair_id) const;
+  void prefetch_copy_holders(PairId pair_id) const {
+    candidate_holders_.prefetch_holders(pair_id);
+    cache_holders_.prefetch_holders(pair_id);
+  }
   [[nodiscard]] std::vector<NodeIndex> find_kept_copy_holders(PairId pair_id) const;
   // Whether the volume is in use, and so will probably be written again soon.
   [[nodiscard]] bool is_recently_written(const ReportedReplica& replica, Time now) const;

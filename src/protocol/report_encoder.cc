@@ -11,6 +11,10 @@ namespace {
 
 // Inventory changes wait this long after the last ones, so a failover and its cutover share one.
 constexpr Duration kInventoryChangeInterval = std::chrono::seconds(1);
+// On a node with this many degraded replicas they wait longer, because no writer waits for them and
+// they are a quarter of the leader's work in a storm. It expects them within 5 s.
+constexpr std::size_t kStormDegradedCount = 32;
+constexpr Duration kStormInventoryDelay = std::chrono::seconds(3);
 constexpr Duration kMinInventoryFigureInterval = std::chrono::seconds(5);
 // The pairs that one report refreshes in each section.
 constexpr std::size_t kRefreshCountPerReport = 512;
@@ -250,7 +254,7 @@ void ReportEncoder::encode_changes(const Source& source, pb::NodeReport& report,
   for (const PairId id : take_refresh_slice(recovery_pass_.remaining_ids)) {
     encode_recovery_entries(source, id, Selection::kChangedFigures, report);
   }
-  if (has_inventory_ && now - inventory_sent_at_ >= kInventoryChangeInterval) {
+  if (has_inventory_ && are_inventory_changes_due(now)) {
     encode_inventory_changes(source, report, now);
   }
   const pb::ReportChanges& changes = report.changes();
@@ -260,6 +264,17 @@ void ReportEncoder::encode_changes(const Source& source, pb::NodeReport& report,
   } else {
     report.clear_inventory();
   }
+}
+
+bool ReportEncoder::are_inventory_changes_due(Time now) {
+  if (degraded_count_ >= kStormDegradedCount) storm_seen_at_ = now;
+  if (now - inventory_sent_at_ < kInventoryChangeInterval) return false;
+  if (now < storm_seen_at_ + kInventoryChangeInterval &&
+      now - inventory_examined_at_ < kStormInventoryDelay) {
+    return false;
+  }
+  inventory_examined_at_ = now;
+  return true;
 }
 
 // The pass also finds a change of state for which mark_changed() was not called.
@@ -286,6 +301,7 @@ void ReportEncoder::encode_recovery_entries(const Source& source, PairId id, Sel
   if (entries.copy && is_copy_in_progress(*entries.copy)) changed_recovery_ids_.insert(id);
   const auto sent = sent_recovery_.try_emplace(id).first;
   SectionWriter writer(id, selection, sent->second, report);
+  degraded_count_ += (entries.degraded_replica ? 1 : 0) - (sent->second.states[0] != 0 ? 1 : 0);
   // A degraded replica takes no writes, and placement counts its ages on by itself.
   has_degraded_list_changed_ |=
       writer.write_entry(entries.degraded_replica, *report.mutable_degraded_replicas(),

@@ -97,6 +97,7 @@ class ReportEncoder {
                                pb::NodeReport& report);
   void encode_inventory_entries(const Source& source, PairId id, Selection selection,
                                 pb::NodeReport& report, Time now);
+  [[nodiscard]] bool are_inventory_changes_due(Time now);
   [[nodiscard]] bool is_whole_inventory_due(const Source& source, Time now);
   [[nodiscard]] std::vector<PairId> list_all_pair_ids(const Source& source) const;
 
@@ -112,6 +113,7 @@ class ReportEncoder {
   absl::flat_hash_set<PairId> changed_inventory_ids_;
   Time inventory_sent_at_;
   RefreshPass inventory_pass_;
+  std::size_t degraded_count_ = 0;  // Of the sent entries.
 
   // While the lists are whole.
   bool has_leader_answered_ = false;  // One that takes no changes.
@@ -129,6 +131,8 @@ class ReportEncoder {
   absl::flat_hash_map<PairId, std::uint64_t> unacknowledged_numbers_;
   Duration figure_interval_{};
   RefreshPass recovery_pass_;
+  Time inventory_examined_at_;
+  Time storm_seen_at_ = Time::min();
 };
 
 }  // namespace bulkhead

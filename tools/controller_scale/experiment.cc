@@ -107,27 +107,28 @@ Status Experiment::run() {
   return {};
 }
 
+Experiment::Json Experiment::read_counts(const Json& first_counts) const {
+  Json counts{{"failover_count", counters_.promotion_count.load()},
+              {"cutover_count", counters_.cutover_count.load()},
+              {"lease_lapse_count", counters_.lease_lapse_count.load()},
+              {"controller_session_count", counters_.first_lease_count.load()},
+              {"placement_session_count", counters_.first_grant_count.load()},
+              {"report_count", counters_.report_count.load()},
+              {"report_entry_count", counters_.report_entry_count.load()},
+              {"report_bytes", counters_.report_bytes.load()},
+              {"grant_entry_count", counters_.grant_entry_count.load()},
+              {"grant_bytes", counters_.grant_bytes.load()}};
+  for (const auto& [name, count] : first_counts.items())
+    counts[name] = counts[name].get<std::int64_t>() - count.get<std::int64_t>();
+  return counts;
+}
+
 Status Experiment::run_stage(const Stage& stage) {
-  const auto read_counts = [this] {
-    return Json{{"failover_count", counters_.promotion_count.load()},
-                {"cutover_count", counters_.cutover_count.load()},
-                {"lease_lapse_count", counters_.lease_lapse_count.load()},
-                {"controller_session_count", counters_.first_lease_count.load()},
-                {"placement_session_count", counters_.first_grant_count.load()},
-                {"report_count", counters_.report_count.load()},
-                {"report_entry_count", counters_.report_entry_count.load()},
-                {"report_bytes", counters_.report_bytes.load()},
-                {"grant_entry_count", counters_.grant_entry_count.load()},
-                {"grant_bytes", counters_.grant_bytes.load()}};
-  };
   const Json first_counts = read_counts();
   BULKHEAD_ASSIGN_OR_RETURN(figures, (this->*stage.second)());
   Json result{{"stage", stage.first}};
   result.update(figures);
-  const Json last_counts = read_counts();
-  for (const auto& [name, count] : last_counts.items()) {
-    result[name] = count.get<std::int64_t>() - first_counts[name].get<std::int64_t>();
-  }
+  result.update(read_counts(first_counts));
   result["standby_count"] = counters_.standby_count.load();
   result["longest_heartbeat_gap_seconds"] =
       round_to_thousandths(to_seconds(counters_.longest_heartbeat_gap.exchange({})));
@@ -309,6 +310,7 @@ Result<Experiment::Json> Experiment::measure_domain_loss(const ProcessList& vict
     pair_count += server.count_pairs_with_domain(fault.domain_index);
   });
   take_phase_times({});
+  const Json first_counts = read_counts();
   const std::int64_t final_cutover_count = counters_.cutover_count + pair_count;
   BULKHEAD_ASSIGN_OR_RETURN(meter, ProcessMeter::start(cluster_));
 
@@ -322,8 +324,10 @@ Result<Experiment::Json> Experiment::measure_domain_loss(const ProcessList& vict
   wait_until(
       kStageTimeout, [&] { return counters_.cutover_count >= final_cutover_count; }, 2ms);
   BULKHEAD_ASSIGN_OR_RETURN(usage, meter.read_usage());
-  const Json result{
-      {"pair_count", pair_count.load()}, {"phases", take_phase_times(start)}, {"usage", usage}};
+  const Json result{{"pair_count", pair_count.load()},
+                    {"phases", take_phase_times(start)},
+                    {"usage", usage},
+                    {"counts_before_return", read_counts(first_counts)}};
 
   BULKHEAD_RETURN_IF_ERROR(cluster_.stop_processes(victims, 0s));
   for (const ProcessSpec* victim : victims) BULKHEAD_RETURN_IF_ERROR(start_process(*victim));

@@ -38,6 +38,8 @@ class Experiment {
   using Stage = std::pair<std::string, Result<Json> (Experiment::*)()>;
 
   static const std::vector<Stage>& get_optional_stages();
+  // The fleet's counters, less `first_counts`.
+  [[nodiscard]] Json read_counts(const Json& first_counts = Json::object()) const;
   Status run_stage(const Stage& stage);
   Result<Json> seed_volumes();
   Result<Json> start_controllers();

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/injected_bug.h"
+#include "common/prefetch.h"
 #include "controller/nodes/removed_members.h"
 #include "controller/state/completion_counter.h"
 #include "controller/state/etcd_keys.h"
@@ -29,7 +30,9 @@ ConfigManager::ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nod
     : runtime_(runtime),
       zone_(zone),
       nodes_(nodes),
-      deferred_writer_(runtime, zone, std::bind_front(&ConfigManager::rewrite_record, this)),
+      deferred_writer_(runtime, zone,
+                       {.on_committed = std::bind_front(&ConfigManager::handle_committed, this),
+                        .rewrite_record = std::bind_front(&ConfigManager::rewrite_record, this)}),
       tombstones_(runtime, zone, nodes),
       failover_timer_(runtime) {}
 
@@ -41,30 +44,22 @@ void ConfigManager::run_when_idle(VolumeId id, Callback callback) {
 
 void ConfigManager::commit_record(pb::VolumeRecord record, Priority priority,
                                   Callback on_published) {
-  const bool was_idle = changes_.try_emplace(VolumeId(record.volume_id())).second;
-  BULKHEAD_CHECK(was_idle, "volume {:016x} is already changing", record.volume_id());
-  BULKHEAD_CHECK(!record.is_unconfirmed(), "volume {:016x} is unconfirmed", record.volume_id());
-  // Every succession of a new pair's writers is recorded, so its first writer is a witness.
-  if (zone_.volumes.find(VolumeId(record.volume_id())) == nullptr) {
-    record.set_min_witness_number(1);
-  }
-  record.set_version(record.version() + 1);
-  Etcd::Operation operation{get_volume_key(VolumeId(record.volume_id())),
-                            record.SerializeAsString()};
   const VolumeId id(record.volume_id());
-  const bool is_reconfiguration = priority == Priority::kReconfiguration;
-  auto on_committed = [this, is_reconfiguration, record = std::move(record),
-                       on_published = std::move(on_published)]() mutable {
-    if (is_reconfiguration) {
-      --uncommitted_count_;
-      schedule_postponed_failovers();
-    }
-    handle_committed(std::move(record), std::move(on_published));
-  };
-  if (is_reconfiguration && uncommitted_count_++ >= zone_.backlog_queue_size) {
-    return deferred_writer_.write(id, std::move(operation.value), std::move(on_committed));
-  }
-  zone_.writer.write(priority, std::move(operation), std::move(on_committed));
+  const auto [entry, was_idle] = changes_.try_emplace(id);
+  BULKHEAD_CHECK(was_idle, "volume {:016x} is already changing", id);
+  BULKHEAD_CHECK(!record.is_unconfirmed(), "volume {:016x} is unconfirmed", id);
+  // Every succession of a new pair's writers is recorded, so its first writer is a witness.
+  if (zone_.volumes.find(id) == nullptr) record.set_min_witness_number(1);
+  record.set_version(record.version() + 1);
+  Change& change = entry->second;
+  change.record = std::move(record);
+  change.on_published = std::move(on_published);
+  change.is_reconfiguration = priority == Priority::kReconfiguration;
+  if (change.is_reconfiguration && uncommitted_count_++ >= zone_.backlog_queue_size)
+    return deferred_writer_.write(change.record);
+  zone_.writer.write(priority, {get_volume_key(id), change.record.SerializeAsString()}, [this, id] {
+    handle_committed({&id, 1});
+  });
 }
 
 // It counts as a change, so that it cannot overwrite a later one.
@@ -78,21 +73,39 @@ void ConfigManager::rewrite_record(VolumeId id, Callback on_written) {
   });
 }
 
-void ConfigManager::handle_committed(pb::VolumeRecord record, Callback on_published) {
-  const VolumeId id(record.volume_id());
-  const pb::VolumeRecord* previous = zone_.volumes.find(id);
-  if (previous == nullptr || previous->primary_node_id() == record.primary_node_id() ||
-      is_bug_injected("skip_lease_wait")) {
-    return publish_record(std::move(record), std::move(on_published));
+void ConfigManager::handle_committed(std::span<const VolumeId> ids) {
+  while (!ids.empty()) {
+    const std::span batch = ids.first(std::min(ids.size(), kPrefetchBatchSize));
+    ids = ids.subspan(batch.size());
+    zone_.volumes.prefetch_records(batch);
+    for (const VolumeId id : batch) prefetch_object(&changes_.at(id));
+    for (const VolumeId id : batch) {
+      Change& change = changes_.at(id);
+      if (change.is_reconfiguration) {
+        --uncommitted_count_;
+        schedule_postponed_failovers();
+      }
+      publish_after_fence(change);
+    }
   }
-  // The old primary may still be answering reads under its lease.
-  zone_.volumes.withhold(record);
-  nodes_.get_channel(NodeId(previous->primary_node_id()))
-      .fence(id, [this, record = std::move(record), on_published = std::move(on_published)](
-                     bool) mutable { publish_record(std::move(record), std::move(on_published)); });
 }
 
-void ConfigManager::publish_record(pb::VolumeRecord record, Callback on_published) {
+void ConfigManager::publish_after_fence(Change& change) {
+  const VolumeId id(change.record.volume_id());
+  const pb::VolumeRecord* previous = zone_.volumes.find(id);
+  if (previous == nullptr || previous->primary_node_id() == change.record.primary_node_id() ||
+      is_bug_injected("skip_lease_wait")) {
+    return publish_record(change);
+  }
+  // The old primary may still be answering reads under its lease.
+  NodeChannel& channel = nodes_.get_channel(NodeId(previous->primary_node_id()));
+  if (channel.get_lease_expiry() <= runtime_.get_time()) return publish_record(change);
+  zone_.volumes.withhold(change.record);
+  channel.fence(id, [this, &change](bool) { publish_record(change); });
+}
+
+void ConfigManager::publish_record(Change& change) {
+  pb::VolumeRecord& record = change.record;
   const VolumeId id(record.volume_id());
   if (const pb::VolumeRecord* previous = zone_.volumes.find(id)) {
     for (const NodeId node_id :
@@ -108,13 +121,14 @@ void ConfigManager::publish_record(pb::VolumeRecord record, Callback on_publishe
   zone_.activity.update_pair(record);
   const pb::VolumeRecord& published = zone_.volumes.publish(std::move(record));
   for (Observer& observer : observers_) observer(published);
-  if (on_published) on_published();
+  if (change.on_published) change.on_published();
   finish_change(id);
 }
 
 // Any of these may start the next change; the rest then wait again.
 void ConfigManager::finish_change(VolumeId id) {
-  Change change = std::move(changes_.extract(id).mapped());
+  const auto entry = changes_.extract(id);
+  Change& change = entry.mapped();
   for (const auto& [sender_id, proposal] : change.proposals) handle_proposal(sender_id, proposal);
   check_failover(id);
   for (Callback& waiter : change.waiters) run_when_idle(id, std::move(waiter));
@@ -177,11 +191,32 @@ void ConfigManager::schedule_postponed_failovers() {
   });
 }
 
+void ConfigManager::receive_proposal(NodeId sender_id, const pb::Proposal& proposal) {
+  received_proposals_.emplace_back(sender_id, proposal);
+  if (received_proposals_.size() >= kPrefetchBatchSize) return handle_received_proposals();
+  if (!proposal_timer_.is_pending())
+    proposal_timer_.start(Duration::zero(), [this] { handle_received_proposals(); });
+}
+
+void ConfigManager::handle_received_proposals() {
+  std::vector<VolumeId> ids;
+  ids.reserve(received_proposals_.size());
+  for (const auto& [sender_id, proposal] : received_proposals_)
+    changes_.prefetch(ids.emplace_back(proposal.volume_id()));
+  zone_.volumes.prefetch_records(ids);
+  for (const auto& [sender_id, proposal] : received_proposals_)
+    handle_proposal(sender_id, proposal);
+  received_proposals_.clear();
+}
+
 void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& proposal) {
   const VolumeId id(proposal.volume_id());
   const pb::VolumeRecord* record = zone_.volumes.find(id);
   if (record == nullptr || record->is_unconfirmed()) return;
   if (const auto iterator = changes_.find(id); iterator != changes_.end()) {
+    // The publication answers a repeated cutover.
+    if (proposal.kind() == pb::Proposal::CUTOVER && iterator->second.cutover_source_id == sender_id)
+      return;
     auto& proposals = iterator->second.proposals;
     if (proposals.size() < kMaxWaitingProposalCount) proposals.emplace_back(sender_id, proposal);
     return;
@@ -227,6 +262,7 @@ void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& propos
 }
 
 void ConfigManager::settle_proposals(NodeId sender_id, Callback on_settled) {
+  handle_received_proposals();
   CompletionCounter cutovers(std::move(on_settled));
   for (const VolumeId id : zone_.volumes.get_node_usage(sender_id).volume_ids) {
     const auto found = changes_.find(id);

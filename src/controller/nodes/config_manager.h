@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <vector>
 
@@ -37,7 +37,8 @@ class ConfigManager {
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
 
   void check_failover(VolumeId id);
-  void handle_proposal(NodeId sender_id, const pb::Proposal& proposal);
+  // The proposal is handled in this turn of the event loop, in a batch.
+  void receive_proposal(NodeId sender_id, const pb::Proposal& proposal);
   // Drops the node's waiting proposals, and calls back once its accepted cutovers are published.
   void settle_proposals(NodeId sender_id, Callback on_settled);
 
@@ -48,6 +49,9 @@ class ConfigManager {
 
  private:
   struct Change {
+    pb::VolumeRecord record;
+    Callback on_published;
+    bool is_reconfiguration = false;
     NodeId cutover_source_id;
     std::vector<std::pair<NodeId, pb::Proposal>> proposals;
     std::vector<Callback> waiters;
@@ -55,8 +59,11 @@ class ConfigManager {
 
   void schedule_postponed_failovers();
   void rewrite_record(VolumeId id, Callback on_written);
-  void handle_committed(pb::VolumeRecord record, Callback on_published);
-  void publish_record(pb::VolumeRecord record, Callback on_published);
+  void handle_committed(std::span<const VolumeId> ids);
+  void publish_after_fence(Change& change);
+  void publish_record(Change& change);
+  void handle_received_proposals();
+  void handle_proposal(NodeId sender_id, const pb::Proposal& proposal);
   void finish_change(VolumeId id);
   void commit_next_epoch(pb::VolumeRecord record, Callback on_published = {});
   // Without `cause`, the state of the members tells it.
@@ -70,7 +77,9 @@ class ConfigManager {
   ZoneState& zone_;
   NodeService& nodes_;
   DeferredWriter deferred_writer_;
-  absl::flat_hash_map<VolumeId, Change> changes_;
+  absl::node_hash_map<VolumeId, Change> changes_;
+  std::vector<std::pair<NodeId, pb::Proposal>> received_proposals_;
+  Timer proposal_timer_{runtime_};
   TombstoneCollector tombstones_;
   TakeoverHistory takeovers_;
   TakeoverHistory slow_primary_swaps_;

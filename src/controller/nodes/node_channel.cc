@@ -7,6 +7,7 @@
 #include "controller/snapshots/snapshot_summary.h"
 #include "controller/status/zone_views.h"
 #include "controller/volumes/segment_rules.h"
+#include "protocol/arena_message.h"
 #include "protocol/timing.h"
 
 namespace bulkhead {
@@ -88,6 +89,7 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
 
 void NodeChannel::close() {
   connection_ = nullptr;
+  is_silent_ = false;
   last_lease_.reset();
   flush_timer_.stop();
   unsent_volume_ids_.clear();
@@ -168,8 +170,13 @@ void NodeChannel::push_feature_level() {
   send_update();
 }
 
+void NodeChannel::set_silent(bool is_silent) {
+  if (std::exchange(is_silent_, is_silent) && !is_silent) schedule_flush();
+}
+
 void NodeChannel::schedule_flush() {
-  if (!flush_timer_.is_pending()) flush_timer_.start(Duration::zero(), [this] { flush(); });
+  if (!is_silent_ && !flush_timer_.is_pending())
+    flush_timer_.start(Duration::zero(), [this] { flush(); });
 }
 
 void NodeChannel::flush() {
@@ -210,8 +217,8 @@ std::size_t NodeChannel::add_config(VolumeId id, pb::ConfigUpdate& update) {
 
 // Only the last part has the new number, so that a fence waits for all of them.
 void NodeChannel::send_update() {
-  google::protobuf::Arena arena;
-  auto& message = *google::protobuf::Arena::CreateMessage<pb::ControllerToNode>(&arena);
+  ArenaMessage<pb::ControllerToNode, 32 * kKiB> storage;
+  pb::ControllerToNode& message = *storage;
   pb::ConfigUpdate& update = *message.mutable_update();
   while (true) {
     if (connection_->get_unsent_bytes() > kMaxUnsentUpdateBytes && !unsent_volume_ids_.empty())

@@ -27,6 +27,8 @@ class NodeChannel {
   void open(Connection& connection, const pb::Register& registration, pb::Registered registered);
   void close();
   [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
+  // Pushes to a silent node wait as ids. A third of a lost domain's configs would go to dead nodes.
+  void set_silent(bool is_silent);
   // The stream must be open.
   [[nodiscard]] std::string get_client_address() const { return connection_->get_client_address(); }
 
@@ -99,6 +101,7 @@ class NodeChannel {
   const NodeId node_id_;
 
   Connection* connection_ = nullptr;
+  bool is_silent_ = false;
   absl::btree_set<VolumeId> unsent_volume_ids_;
   std::vector<pb::KeptCopy> unsent_discarded_copies_;
   std::map<VolumeId, std::optional<pb::VolumeConfig>> unsent_hints_;  // Empty for a release.

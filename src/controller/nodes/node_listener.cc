@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/arena_message.h"
 #include "protocol/fragmenting_connection.h"
 
 namespace bulkhead {
@@ -74,7 +75,8 @@ void NodeListener::disconnect_node(NodeId node_id) {
 
 void NodeListener::handle_frame(std::uint64_t client_id, const Frame& frame) {
   Client& client = clients_.at(client_id);
-  pb::NodeToController message;
+  ArenaMessage<pb::NodeToController, 16 * kKiB> storage;
+  pb::NodeToController& message = *storage;
   if (!frame.parse_into(message)) return reject_client(client_id, "malformed message");
   if (client.connection->get_unsent_bytes() > kMaxUnsentBytesPerNode) {
     return reject_client(client_id, "it does not read its messages");

@@ -34,6 +34,16 @@ constexpr std::size_t kExitWatchDelayMsPerNode = 10;
 constexpr Duration kRefusalThreshold = 1250ms;
 constexpr Duration kEtcdStallThreshold = 750ms;
 
+// The pairs whose records the handling of `heartbeat` reads.
+std::vector<VolumeId> list_named_ids(const pb::Heartbeat& heartbeat) {
+  std::vector<VolumeId> ids;
+  for (const pb::ReplicaCondition& condition : heartbeat.conditions()) {
+    if (condition.state() != pb::ReplicaCondition::PAIRED) ids.emplace_back(condition.volume_id());
+  }
+  for (const pb::PairActivity& report : heartbeat.activities()) ids.emplace_back(report.pair_id());
+  return ids;
+}
+
 }  // namespace
 
 NodeService::NodeService(Runtime& runtime, const Network& network, LeaderElection& election,
@@ -231,6 +241,7 @@ bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& re
 void NodeService::handle_message(NodeId id, const pb::NodeToController& message) {
   Session& session = get_session(id);
   if (session.phase != Phase::kRegistered && session.phase != Phase::kActive) return;
+  session.channel.set_silent(false);
   if (message.has_heartbeat()) return handle_heartbeat(session, message.heartbeat());
   // Until its first heartbeat, a node whose flush is slow sends empty queries.
   if (session.phase == Phase::kRegistered) session.last_heartbeat_at = detector_.get_running_time();
@@ -302,6 +313,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   }
   resigning_node_count_ += (heartbeat.is_resigning() ? 1 : 0) - (node.is_resigning() ? 1 : 0);
   const NodeHealth previous_health = std::exchange(node.reported_health, decode_health(heartbeat));
+  zone_.volumes.prefetch_records(list_named_ids(heartbeat));
   const std::vector<VolumeId> changed_ids = update_conditions(node, heartbeat);
   record_purged_copies(zone_, node, heartbeat);
   if (update_kept_copies(node, heartbeat, is_first)) zone_.nodes.store_record(node.get_id());
@@ -442,8 +454,9 @@ void NodeService::report_node_changed(NodeId id) {
                            [&](const auto& peer) { return may_fail_over(peer.first); })) {
     return;
   }
-  // The handler only starts commits, so the set does not change.
-  for (const VolumeId volume_id : usage.volume_ids) handlers_.on_member_changed(volume_id);
+  const std::vector<VolumeId> volume_ids(usage.volume_ids.begin(), usage.volume_ids.end());
+  zone_.volumes.prefetch_records(volume_ids);
+  for (const VolumeId volume_id : volume_ids) handlers_.on_member_changed(volume_id);
 }
 
 void NodeService::push_to_peers(NodeId id) {
@@ -477,6 +490,7 @@ void NodeService::run_tick() {
     if (liveness != session.node.liveness &&
         detector_.try_admit_verdict(
             zone_.volumes.get_node_usage(session.node.get_id()).volume_ids.size())) {
+      session.channel.set_silent(liveness == Liveness::kDown);
       set_liveness(session, liveness);
     }
     if (receive_delay >= kHeartbeatInterval) session.channel.repeat_lease(now);

@@ -14,20 +14,19 @@ constexpr Duration kRewriteDelay = std::chrono::seconds(5);
 
 }  // namespace
 
-DeferredWriter::DeferredWriter(Runtime& runtime, ZoneState& zone, Rewriter rewrite_record)
+DeferredWriter::DeferredWriter(Runtime& runtime, ZoneState& zone, Handlers handlers)
     : runtime_(runtime),
       zone_(zone),
-      rewrite_record_(std::move(rewrite_record)),
+      handlers_(std::move(handlers)),
       commit_timer_(runtime),
       rewrite_timer_(runtime) {
   schedule_rewrites();
 }
 
-void DeferredWriter::write(VolumeId id, std::string record, Callback on_committed) {
-  batch_bytes_ += record.size();
-  batch_.add_records(std::move(record));
-  batch_ids_.push_back(id);
-  batch_callbacks_.push_back(std::move(on_committed));
+void DeferredWriter::write(const pb::VolumeRecord& record) {
+  record.SerializeToString(batch_.add_records());
+  batch_bytes_ += record.GetCachedSize();
+  batch_ids_.emplace_back(record.volume_id());
   if (batch_bytes_ >= kMaxBatchBytes) return commit_batch();
   if (!commit_timer_.is_pending())
     commit_timer_.start(Duration::zero(), [this] { commit_batch(); });
@@ -37,14 +36,13 @@ void DeferredWriter::commit_batch() {
   commit_timer_.stop();
   batch_bytes_ = 0;
   const std::string key = fmt::format("{}{:016x}", kDeferredPrefix, runtime_.get_random());
-  zone_.writer.write(Priority::kReconfiguration,
-                     {key, std::exchange(batch_, {}).SerializeAsString()},
-                     [this, key, ids = std::exchange(batch_ids_, {}),
-                      callbacks = std::exchange(batch_callbacks_, {})]() mutable {
-                       zone_.deferred_batches.push_back({key, std::move(ids)});
+  zone_.writer.write(Priority::kReconfiguration, {key, batch_.SerializeAsString()},
+                     [this, key, ids = std::exchange(batch_ids_, {})] {
+                       zone_.deferred_batches.push_back({key, ids});
                        schedule_rewrites();
-                       for (Callback& callback : callbacks) callback();
+                       handlers_.on_committed(ids);
                      });
+  batch_.Clear();
 }
 
 void DeferredWriter::schedule_rewrites() {
@@ -64,7 +62,7 @@ void DeferredWriter::rewrite_next_records() {
     zone_.deferred_batches.pop_front();
   } else {
     for (std::size_t count = 0; count < RecordWriter::kBatchSize && !ids.empty(); ++count) {
-      rewrite_record_(ids.back(), counter.add_callback());
+      handlers_.rewrite_record(ids.back(), counter.add_callback());
       ids.pop_back();
     }
   }

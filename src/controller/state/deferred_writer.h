@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "controller/state/zone_state.h"
@@ -11,13 +12,16 @@ namespace bulkhead {
 // own key and in those. Later the volumes' own keys are rewritten, and the batches deleted.
 class DeferredWriter {
  public:
-  // Writes the volume's current record to its own key, and calls back.
-  using Rewriter = absl::AnyInvocable<void(VolumeId, Callback)>;
+  struct Handlers {
+    absl::AnyInvocable<void(std::span<const VolumeId>)> on_committed;
+    // Writes the volume's current record to its own key, and calls back.
+    absl::AnyInvocable<void(VolumeId, Callback)> rewrite_record;
+  };
 
   // Takes over the batches that earlier leaders left in `zone`.
-  DeferredWriter(Runtime& runtime, ZoneState& zone, Rewriter rewrite_record);
+  DeferredWriter(Runtime& runtime, ZoneState& zone, Handlers handlers);
 
-  void write(VolumeId id, std::string record, Callback on_committed);
+  void write(const pb::VolumeRecord& record);
 
  private:
   void commit_batch();
@@ -26,10 +30,9 @@ class DeferredWriter {
 
   Runtime& runtime_;
   ZoneState& zone_;
-  Rewriter rewrite_record_;
-  pb::DeferredBatch batch_;
+  Handlers handlers_;
+  pb::DeferredBatch batch_;  // Clear() keeps its strings for the next batch.
   std::vector<VolumeId> batch_ids_;
-  std::vector<Callback> batch_callbacks_;
   std::size_t batch_bytes_ = 0;
   bool is_rewriting_ = false;
   Timer commit_timer_;

@@ -71,14 +71,20 @@ void RecordWriter::schedule_flush() {
   if (!flush_timer_.is_pending()) flush_timer_.start(Duration::zero(), [this] { flush(); });
 }
 
+bool RecordWriter::has_full_batch(const std::deque<Write>& queue) {
+  if (queue.size() >= kBatchSize) return true;
+  std::size_t size = 0;
+  for (const Write& write : queue) size += write.operation.value.size();
+  return size >= kMaxTransactionBytes / 2;
+}
+
 void RecordWriter::flush() {
   for (const auto& [priority, count] : kSlotCounts) {
     const std::deque<Write>& queue = get_queue(priority);
     std::size_t slot_index = 0;
     for (Slot& slot : slots_) {
       if (slot.priority != priority) continue;
-      const std::size_t minimum_size = slot_index++ < kPartialBatchSlotCount ? 1 : kBatchSize;
-      if (queue.size() < minimum_size) break;
+      if (slot_index++ < kPartialBatchSlotCount ? queue.empty() : !has_full_batch(queue)) break;
       if (slot.callbacks.empty()) fill_slot(slot);
     }
   }

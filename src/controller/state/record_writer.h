@@ -58,6 +58,7 @@ class RecordWriter {
 
   std::deque<Write>& get_queue(Priority priority);
   void schedule_flush();
+  static bool has_full_batch(const std::deque<Write>& queue);
   void flush();
   void fill_slot(Slot& slot);
   void send_transaction(Slot& slot);

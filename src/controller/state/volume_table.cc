@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/mix_bits.h"
+#include "common/prefetch.h"
 #include "protocol/segment_layout.h"
 #include "protocol/volume_operation.h"
 
@@ -119,6 +120,11 @@ bool VolumeTable::has_current_versions(const pb::Register& registration) const {
 }
 
 const pb::VolumeRecord* VolumeTable::find(VolumeId id) const { return find_value(records_, id); }
+
+void VolumeTable::prefetch_records(std::span<const VolumeId> ids) const {
+  for (const VolumeId id : ids) records_.prefetch(id);
+  for (const VolumeId id : ids) prefetch_object(find(id));
+}
 
 const pb::VolumeRecord* VolumeTable::find_for_node(VolumeId id, NodeId node_id) const {
   const pb::VolumeRecord* published = find(id);

@@ -9,6 +9,7 @@
 #include <map>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -92,6 +93,8 @@ class VolumeTable {
   // the cases in which the request's name may lead elsewhere.
   [[nodiscard]] const pb::VolumeRecord* find_by_fingerprint(
       std::uint64_t fingerprint, absl::FunctionRef<bool(const pb::VolumeRecord&)> is_match) const;
+  // Loads the records into the cache. See kPrefetchBatchSize.
+  void prefetch_records(std::span<const VolumeId> ids) const;
   // Counts a withheld record.
   [[nodiscard]] std::optional<std::uint64_t> find_committed_version(VolumeId id) const;
   // True only if the node lists exactly its volumes, at their committed versions. It reads no

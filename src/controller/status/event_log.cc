@@ -14,11 +14,25 @@ constexpr std::uint32_t kEventFormatVersion = 1;
 constexpr std::size_t kBatchesPerStep = 8;
 constexpr Duration kStepInterval = std::chrono::milliseconds(250);
 constexpr std::uint32_t kMaxEventPageSize = 1000;
+// Below the limits of the process's log, which then has room for other lines.
+constexpr double kLogLinesPerSecond = 80;
+constexpr double kLogLineBurst = 1500;
 
 }  // namespace
 
 EventLog::EventLog(Runtime& runtime, Etcd& etcd, RecordWriter& writer)
-    : runtime_(runtime), etcd_(etcd), writer_(writer), timer_(runtime) {}
+    : runtime_(runtime), etcd_(etcd), writer_(writer), timer_(runtime) {
+  // A bucket starts empty, so it is dated far enough back to be full.
+  log_lines_.set_rate(kLogLinesPerSecond, kLogLineBurst,
+                      runtime.get_time() - std::chrono::hours(1));
+}
+
+bool EventLog::try_admit_log_line() {
+  const Time now = runtime_.get_time();
+  if (log_lines_.get_delay(now) > Duration::zero()) return false;
+  log_lines_.consume(1, now);
+  return true;
+}
 
 void EventLog::start_loading() {
   batches_.clear();

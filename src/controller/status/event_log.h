@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "common/token_bucket.h"
 #include "controller/state/record_writer.h"
 #include "coordination/prefix_reader.h"
 #include "protocol/activity.pb.h"
@@ -25,6 +26,9 @@ class EventLog {
   void start_loading();
   // The event happened `age` ago.
   void record_event(pb::Event event, Duration age = Duration::zero());
+  // Whether an event may have a line in the process's log too. In a storm, formatting the lines
+  // that the log drops would take a tenth of the leader's time.
+  [[nodiscard]] bool try_admit_log_line();
   // Fills only the entries' events. A `volume_id` of 0 selects all.
   [[nodiscard]] Result<pb::EventPage> list_events(VolumeId volume_id,
                                                   const pb::ListEvents& request) const;
@@ -58,6 +62,7 @@ class EventLog {
   absl::flat_hash_map<VolumeId, Index> latest_indexes_;
   std::set<std::uint64_t> unstored_numbers_;  // Of the batches to write or delete.
   bool is_storing_ = false;
+  TokenBucket log_lines_;
   Timer timer_;
 };
 

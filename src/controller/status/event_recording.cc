@@ -52,12 +52,14 @@ pb::Event make_replacement_event(const ZoneState& zone, pb::Event::Kind kind,
 }
 
 void record_pair_event(ZoneState& zone, pb::Event event, Duration age) {
-  spdlog::info("volume {}: event={} cause={} server={} other_server={} duration_ms={}",
-               format_volume_id(VolumeId(event.volume_id() + event.segment_index())),
-               absl::AsciiStrToLower(pb::Event::Kind_Name(event.kind())),
-               absl::AsciiStrToLower(pb::Event::Cause_Name(event.cause())),
-               zone.nodes.get_server_name(NodeId(event.node_id())),
-               zone.nodes.get_server_name(NodeId(event.other_node_id())), event.duration_ms());
+  if (zone.events.try_admit_log_line()) {
+    spdlog::info("volume {}: event={} cause={} server={} other_server={} duration_ms={}",
+                 format_volume_id(VolumeId(event.volume_id() + event.segment_index())),
+                 absl::AsciiStrToLower(pb::Event::Kind_Name(event.kind())),
+                 absl::AsciiStrToLower(pb::Event::Cause_Name(event.cause())),
+                 zone.nodes.get_server_name(NodeId(event.node_id())),
+                 zone.nodes.get_server_name(NodeId(event.other_node_id())), event.duration_ms());
+  }
   zone.events.record_event(std::move(event), age);
 }
 

@@ -28,8 +28,10 @@ class ExitWatchTest : public ZoneTest {
     EXPECT_EQ(reply_count_, 1);
   }
 
-  // The failover's config stays unread, so the session's connection ends with a reset.
+  // The heartbeat's lease stays unread, so the session's connection ends with a reset.
   void crash_with_unread_bytes() {
+    primary_.send_heartbeat();
+    world_.run_for(10us);
     primary_.process.pause();
     wait_until([&] { return mirror_.is_primary(id_); });
     primary_.process.crash();
