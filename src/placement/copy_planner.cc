@@ -347,7 +347,8 @@ std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {
   // unused is missing for those that have yet to start.
   if (task.is_standby())
     return std::bit_ceil(std::clamp(compute_standby_need(assignment), kEfficientRate / 4, kTiB));
-  const auto bytes = static_cast<double>(std::min(assignment.initial_bytes, kMaxVolumeSize));
+  const auto bytes = static_cast<double>(
+      std::clamp(assignment.initial_bytes, task.get_short_copy_bytes() / 4, kMaxVolumeSize));
   const std::uint64_t rate =
       std::max(kEfficientRate, static_cast<std::uint64_t>(bytes / minimum_copy_seconds_));
   if (!assignment.is_cutting_over || assignment.remaining_bytes > 0) return rate;
@@ -388,10 +389,7 @@ bool CopyPlanner::has_better_target(const Task& task, Time now) const {
   if (!task.is_degraded() || task.target_change_count >= kMaxTargetChangeCount ||
       assignment.is_cutting_over)
     return false;
-  // A storm promotes mostly current standbys, and looking for a better one would double a pass.
-  if (assignment.remaining_bytes <=
-      std::min(kMinUsefulBytes, task.stored_bytes / kCurrentCopyDivisor))
-    return false;
+  if (assignment.remaining_bytes <= task.get_short_copy_bytes()) return false;
   const auto is_better = [&](NodeIndex index) {
     const Node& node = zone_.get_node(index);
     return index != assignment.target && node.is_reporting &&

@@ -77,12 +77,18 @@ void GrantLedger::lower_rate(Entry& entry, std::uint64_t rate) {
 void GrantLedger::raise_rates(const BandwidthLimits& limits) {
   if (!std::exchange(can_raise_, false)) return;
   // While lowered rates are still held, the first grant would otherwise take all that is free.
-  for (Grant base : pending_raises_) {
-    if (base.base_rate == 0) continue;
+  for (Grant& planned : pending_raises_) {
+    if (planned.base_rate == 0) continue;
+    Grant base = planned;
     base.rate = base.base_rate;
-    raise_rate(base, limits);
+    if (!raise_rate(base, limits)) continue;
+    // Looking a grant up is what costs, and each confirmed release repeats this pass.
+    planned.base_rate = 0;
+    if (planned.rate == base.rate) planned.rate = 0;
   }
-  std::erase_if(pending_raises_, [&](const Grant& planned) { return raise_rate(planned, limits); });
+  std::erase_if(pending_raises_, [&](const Grant& planned) {
+    return planned.rate == 0 || raise_rate(planned, limits);
+  });
 }
 
 bool GrantLedger::raise_rate(const Grant& planned, const BandwidthLimits& limits) {

@@ -182,13 +182,12 @@ void NodeSessions::confirm_reports() {
 void NodeSessions::send_grants(Session& session) {
   if (!session.confirmed_receipt || session.connection->get_unsent_bytes() > kMaxUnsentBytesPerNode)
     return;
-  pb::PlacementToNode message;
-  *message.mutable_grants() =
-      scheduler_.issue_grants(*session.node, session.confirmed_receipt->report_number,
-                              session.confirmed_receipt->received_at);
-  message.mutable_grants()->set_report_age_ms(
-      to_milliseconds(runtime_.get_time() - session.confirmed_receipt->received_at));
-  session.connection->send(message);
+  ArenaMessage<pb::PlacementToNode, 32 * kKiB> message;
+  pb::Grants& grants = *message->mutable_grants();
+  const auto [report_number, received_at] = *session.confirmed_receipt;
+  scheduler_.issue_grants(*session.node, report_number, received_at, grants);
+  grants.set_report_age_ms(to_milliseconds(runtime_.get_time() - received_at));
+  session.connection->send(*message);
 }
 
 NodeSessions::Session* NodeSessions::find_session(SessionId id) {

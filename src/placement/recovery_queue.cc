@@ -62,18 +62,25 @@ void RecoveryQueue::remove_task(Task& task) {
 }
 
 void RecoveryQueue::make_ready(Task& task, Priority priority) {
-  unlink_task(task);
-  task.priority = priority;
   set_tenant_group(task, TenantGroup(priority, task.tenant, std::bit_width(task.stored_bytes)));
-  task.links.rank = compute_rank(task);
-  task.links.source = task.assignment ? std::nullopt : std::optional(task.route.source);
-  ReadyClass& ready = ready_[priority];
+  QueueLinks& links = task.links;
   const NodeIndex source = task.assignment ? task.assignment->source : task.route.source;
-  task.links.standby_source =
-      task.is_standby() && priority == Priority::kBackground ? std::optional(source) : std::nullopt;
-  TaskList& list = task.links.standby_source ? ready.standbys[{source, task.assignment.has_value()}]
-                   : task.assignment         ? ready.started
-                                             : ready.unstarted_by_source[source];
+  const bool is_standby = task.is_standby() && priority == Priority::kBackground;
+  auto position = std::tie(task.priority, links.rank, links.source, links.standby_source);
+  const std::tuple new_position(priority, std::optional(compute_rank(task)),
+                                task.assignment ? std::nullopt : std::optional(source),
+                                is_standby ? std::optional(source) : std::nullopt);
+  // A node's change of state updates all of its tasks, and moves few of them.
+  if (position == new_position) {
+    demand_ -= std::exchange(links.demand, {});
+    return add_demand(task);
+  }
+  unlink_task(task);
+  position = new_position;
+  ReadyClass& ready = ready_[priority];
+  TaskList& list = is_standby        ? ready.standbys[{source, task.assignment.has_value()}]
+                   : task.assignment ? ready.started
+                                     : ready.unstarted_by_source[source];
   list.emplace(std::pair(*task.links.rank, task.pair_id), &task);
   add_demand(task);
 }
@@ -135,7 +142,11 @@ double RecoveryQueue::compute_rank(const Task& task) const {
   // A started copy has had its turn in its group. With the index that it got in a longer queue, the
   // tenant's next volume of the same size would preempt it.
   const std::uint32_t group_index = task.assignment ? 0 : task.links.tenant_group_index;
-  return age_rank + std::log2(static_cast<double>(task.get_remaining_bytes() + kBlockSize) *
+  // A short copy ends sooner than its preemption would.
+  const bool is_short = task.get_remaining_bytes() <= task.get_short_copy_bytes();
+  const std::uint64_t short_bytes = task.assignment ? 0 : task.get_short_copy_bytes();
+  const std::uint64_t bytes = is_short ? short_bytes : task.get_remaining_bytes();
+  return age_rank + std::log2(static_cast<double>(bytes + kBlockSize) *
                               (1 + policy_.tenant_weight * group_index));
 }
 

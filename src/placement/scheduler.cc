@@ -20,6 +20,8 @@ constexpr double kFigureRate = 50'000;
 // A degraded pair counts as this many entries, so that figures wait for the end of a storm.
 constexpr std::size_t kFiguresPerDegradedPair = 64;
 
+// With more waiting writers, work that none of them needs yields the processor.
+constexpr std::size_t kStormWriterCount = 2000;
 // Periodic work that has just changed nearly nothing is repeated this many times more slowly.
 constexpr std::size_t kQuietFactor = 6;
 
@@ -109,7 +111,9 @@ void Scheduler::handle_report(NodeIndex index, const pb::NodeReport& report, Tim
     apply_report(node, remove_changes(report), now);
   }
   standbys_.evict_standbys(node, now);
-  // A standby that a cutover has used is replaced as soon as both members have reported that.
+  // A standby that a cutover has used is replaced as soon as both members have reported that. A
+  // storm leaves that to the sweep.
+  if (queue_.get_demand().waiting_writer_count > kStormWriterCount) return;
   for (const PairId pair_id : zone_.get_changed_pairs()) {
     standbys_.review_pair(node, *node.find_replica(pair_id), now);
   }
@@ -357,7 +361,7 @@ void Scheduler::sweep_nodes(Time now) {
   }
   // The first sweep only surveys for the second, and in a storm the writers need the processor.
   const bool is_unhurried = (has_swept_ && queue_.get_update_count() == update_count) ||
-                            queue_.get_demand().waiting_writer_count > kMaxItemsPerTurn;
+                            queue_.get_demand().waiting_writer_count > kStormWriterCount;
   next_sweep_step_at_ = now + get_work_interval(item_count * (is_unhurried ? kQuietFactor : 1));
   if (swept_count_ == zone_.get_nodes().size()) finish_sweep(now);
 }
@@ -442,8 +446,8 @@ std::vector<NodeIndex> Scheduler::take_changed_nodes() {
   return nodes;
 }
 
-pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number, Time received_at) {
-  pb::Grants grants;
+void Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number, Time received_at,
+                             pb::Grants& grants) {
   grants.set_number(ledger_.issue_grants(index, received_at + add_clock_drift(kGrantTerm)));
   grants.set_report_number(report_number);
   grants.set_has_degraded_list(tracker_.has_degraded_list(index));
@@ -462,7 +466,6 @@ pb::Grants Scheduler::issue_grants(NodeIndex index, std::uint64_t report_number,
     grants.mutable_suspected_node_ids()->Add(commands.suspected_node_ids.begin(),
                                              commands.suspected_node_ids.end());
   }
-  return grants;
 }
 
 }  // namespace bulkhead::placement

@@ -53,7 +53,13 @@ class Scheduler {
   Time advance(Time now, Duration receive_delay = {});
   std::vector<NodeIndex> take_changed_nodes();
   // The report must have arrived, at `received_at`, before a successful leadership check began.
-  pb::Grants issue_grants(NodeIndex index, std::uint64_t report_number, Time received_at);
+  void issue_grants(NodeIndex index, std::uint64_t report_number, Time received_at,
+                    pb::Grants& grants);
+  pb::Grants issue_grants(NodeIndex index, std::uint64_t report_number, Time received_at) {
+    pb::Grants grants;
+    issue_grants(index, report_number, received_at, grants);
+    return grants;
+  }
 
   [[nodiscard]] const ZoneMap& get_zone() const { return zone_; }
   [[nodiscard]] const RecoveryQueue& get_queue() const { return queue_; }

@@ -217,6 +217,11 @@ struct Task {
   [[nodiscard]] std::uint64_t get_remaining_bytes() const {
     return assignment ? assignment->remaining_bytes : missing_bytes;
   }
+  // Up to this many bytes a copy is short: it has only the chunks of the last writes to send, and
+  // estimates do not tell such copies apart.
+  [[nodiscard]] std::uint64_t get_short_copy_bytes() const {
+    return is_degraded() ? std::min(kMiB, stored_bytes / 8) : 0;
+  }
   [[nodiscard]] std::optional<Time> get_writer_waiting_since() const {
     for (const Survivor& survivor : survivors) {
       if (survivor.writer_waiting_since) return survivor.writer_waiting_since;

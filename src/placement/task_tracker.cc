@@ -28,15 +28,13 @@ auto get_urgency(const pb::ReplicaReport& replica) {
                     replica.is_relay_possible(), replica.size_bytes());
 }
 
-// The pairs whose tasks a report of changes affects.
+// The pairs whose degraded replicas are changes of `report`.
 std::vector<PairId> list_changed_pairs(const pb::NodeReport& report) {
   std::vector<PairId> ids;
   if (!report.has_changes()) return ids;
-  ids.reserve(report.degraded_replicas_size() + report.changes().removed_degraded_ids_size() +
-              report.copies_size());
+  ids.reserve(report.degraded_replicas_size() + report.changes().removed_degraded_ids_size());
   for (const auto& replica : report.degraded_replicas()) ids.emplace_back(replica.volume_id());
   for (const std::uint64_t id : report.changes().removed_degraded_ids()) ids.emplace_back(id);
-  for (const pb::CopyReport& copy : report.copies()) ids.emplace_back(copy.volume_id());
   return ids;
 }
 
@@ -58,7 +56,21 @@ void TaskTracker::apply_report(Node& node, const pb::NodeReport& report, Time no
       apply_degraded_replica(node, degraded->second, now);
   }
   apply_copies(node, report, now);
+  if (report.is_full()) follow_candidates(node, now);
   remove_lost_member(node.index, now);
+}
+
+// A new leader may hear of a degraded pair before its standby, and take it for a whole copy.
+void TaskTracker::follow_candidates(const Node& node, Time now) {
+  if (queue_.get_demand().degraded_count == 0) return;
+  std::vector<PairId> pair_ids;
+  pair_ids.reserve(node.candidates.size());
+  for (const Candidate& candidate : node.candidates) pair_ids.push_back(candidate.pair_id);
+  prefetch_tasks(pair_ids);
+  for (const PairId pair_id : pair_ids) {
+    Task* task = queue_.find_task(pair_id);
+    if (task != nullptr && task->is_degraded() && !task->assignment) update_task(*task, now);
+  }
 }
 
 void TaskTracker::withdraw_reports(const Node& node, Time now) {
@@ -277,6 +289,8 @@ void TaskTracker::follow_copies(Node& node, bool is_review_due, Time now) {
     return std::ranges::binary_search(changed_ids, pair_id);
   };
   bool is_settled = ledger_.is_version_applied(node.index);
+  std::vector<PairId> due_ids;
+  std::vector<std::pair<NodeIndex, Copy*>> due_grants;  // The target, and the copy or null.
   auto copy = reports.copies.begin();
   for (const GrantLedger::Entry& entry : ledger_.get_entries(node.index)) {
     const Grant& grant = entry.grant;
@@ -284,18 +298,28 @@ void TaskTracker::follow_copies(Node& node, bool is_review_due, Time now) {
     while (copy != reports.copies.end() && copy->pair_id < grant.pair_id) ++copy;
     const bool has_copy = copy != reports.copies.end() && copy->pair_id == grant.pair_id;
     if (has_copy && copy->is_settled && grant.purpose == pb::CopyGrant::STANDBY) continue;
-    const bool is_due =
-        is_review_due || entry.first_number > reports.followed_number || has_news(grant.pair_id);
-    Task* task = is_due ? queue_.find_task(grant.pair_id) : nullptr;
-    if (task == nullptr || !task->is_assigned_to(node.index, grant.target)) {
+    if (is_review_due || entry.first_number > reports.followed_number || has_news(grant.pair_id)) {
+      due_ids.push_back(grant.pair_id);
+      due_grants.emplace_back(grant.target, has_copy ? &*copy : nullptr);
+      if (has_copy) prefetch_object(copy->report.get());
+    } else {
       is_settled = false;
-    } else if (!has_copy || copy->report->target_node_id() != zone_.get_node(grant.target).id) {
+    }
+  }
+  prefetch_tasks(due_ids);
+  for (std::size_t index = 0; index < due_ids.size(); ++index) {
+    const auto [target, due_copy] = due_grants[index];
+    Task* task = queue_.find_task(due_ids[index]);
+    if (task == nullptr || !task->is_assigned_to(node.index, target)) {
+      is_settled = false;
+    } else if (due_copy == nullptr ||
+               due_copy->report->target_node_id() != zone_.get_node(target).id) {
       is_settled = false;
       handle_copy_end(*task, now);
     } else {
-      copy->is_settled = task->is_standby() && !is_copy_in_progress(*copy->report);
-      is_settled &= copy->is_settled;
-      apply_progress(*task, *copy->report, now);
+      due_copy->is_settled = task->is_standby() && !is_copy_in_progress(*due_copy->report);
+      is_settled &= due_copy->is_settled;
+      apply_progress(*task, *due_copy->report, now);
     }
   }
   for (const Copy& other : reports.copies) {

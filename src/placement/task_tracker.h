@@ -87,6 +87,7 @@ class TaskTracker {
   void prefetch_tasks(std::span<const PairId> pair_ids) const;
   NodeReports& get_reports(NodeIndex node);
   [[nodiscard]] bool is_removed_member(const Task& task, const Survivor& survivor) const;
+  void follow_candidates(const Node& node, Time now);
   void remove_lost_member(NodeIndex node, Time now);
   void reject_survivor(Task& task, NodeIndex node, Time now);
   void apply_degraded_replicas(Node& node, const pb::NodeReport& report, Time now);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "controller/nodes/removed_members.h"
 #include "controller/snapshots/snapshot_rules.h"
 #include "controller/snapshots/snapshot_summary.h"
@@ -220,6 +221,9 @@ void NodeChannel::send_update() {
   ArenaMessage<pb::ControllerToNode, 32 * kKiB> storage;
   pb::ControllerToNode& message = *storage;
   pb::ConfigUpdate& update = *message.mutable_update();
+  if (unsent_volume_ids_.size() <= kPrefetchBatchSize)
+    zone_.volumes.prefetch_records(
+        std::vector(unsent_volume_ids_.begin(), unsent_volume_ids_.end()));
   while (true) {
     if (connection_->get_unsent_bytes() > kMaxUnsentUpdateBytes && !unsent_volume_ids_.empty())
       return flush_timer_.start(kUpdateRetryDelay, [this] { flush(); });

@@ -65,6 +65,18 @@ TEST_F(RecoveryQueueTest, CopyThatStartedInALongerQueueIsNotPreempted) {
   EXPECT_THAT(get_order(), ElementsAre(3, 2));
 }
 
+TEST_F(RecoveryQueueTest, PromotionThatSeemsToLackNothingDoesNotPreemptAStartedOne) {
+  Task& running = add_task(PairId(3), kGiB, Priority::kWriter, 1, Time(minutes(1)));
+  running.assignment = {.initial_bytes = 256 * kKiB, .remaining_bytes = 256 * kKiB};
+  Task& waiting = add_task(PairId(2), kGiB, Priority::kWriter, 2);
+  waiting.missing_bytes = 0;
+  for (Task* task : {&running, &waiting}) {
+    task->survivors.emplace_back();
+    queue_.make_ready(*task, Priority::kWriter);
+  }
+  EXPECT_THAT(get_order(), ElementsAre(3, 2));
+}
+
 TEST_F(RecoveryQueueTest, TenantWithManySmallVolumesDoesNotStarveAnother) {
   constexpr PairId kOtherTenantsVolume(5000);
   for (PairId id = PairId(1); id < kOtherTenantsVolume; ++id) add_task(id, kGiB);

@@ -435,6 +435,40 @@ TEST_F(ReportStreamTest, NewLeaderGetsOneFullReport) {
   EXPECT_EQ(entry_count_, kPairCount + 1);
 }
 
+TEST_F(ReportStreamTest, InventoryChangesWaitInAStormButArriveInTime) {
+  const auto get_epoch = [&] { return scheduler_->get_zone().get_node(0).replicas.back().epoch; };
+  for (PairId id(1); id <= 100; id = PairId(id + 1)) degrade_pair(id);
+  std::uint64_t epoch = 1;
+  int change_count = 0;
+  for (Time changed_at = now_, end = now_ + 12s; now_ < end; run_for(100ms)) {
+    ASSERT_LT(now_ - changed_at, kInventoryTimeout - kReportTimeout);
+    if (get_epoch() != epoch) continue;
+    node_.change_pair(PairId(kPairCount)).replica->set_epoch(++epoch);
+    changed_at = now_;
+    ++change_count;
+  }
+  EXPECT_LE(change_count, 5);
+}
+
+TEST_F(ReportStreamTest, FullReportOfAStandbyShortensAWaitingTask) {
+  Settings settings;
+  settings.is_paused = true;
+  scheduler_->set_settings(settings, now_);
+  degrade_pair(PairId(1));
+  run_for(1s);
+  const Task& task = *scheduler_->get_queue().find_task(PairId(1));
+  ASSERT_EQ(task.missing_bytes, kMiB);
+
+  pb::NodeReport report;
+  report.set_is_full(true);
+  pb::CandidateReport& standby = *report.add_candidates();
+  standby.set_volume_id(1);
+  standby.set_stored_bytes(kMiB);
+  standby.set_watermark(1);
+  scheduler_->handle_report(2, report, now_);
+  EXPECT_EQ(task.missing_bytes, 0);
+}
+
 TEST_F(ReportStreamTest, FiguresOfALargeInventoryAreSpreadOverReports) {
   for (auto& [id, entries] : node_.state) entries.replica->set_write_count(10);
   int largest_count = 0;
