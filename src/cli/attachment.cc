@@ -301,12 +301,13 @@ Status hand_back_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(result, call_for_agent(session, volume, "/hand-back", identity));
   // An agent that has missed the handover would fail the next write.
   BULKHEAD_ASSIGN_OR_RETURN(exported, find_export(*agent, result));
-  if (exported && result.value("is_encrypted", false)) {
-    // An attach call would depend on the key service.
-    BULKHEAD_RETURN_IF_ERROR(agent->refresh_attachment(*exported));
-  } else if (exported) {
+  // An encrypted volume's attach call depends on the key service, so it is only the second choice.
+  if (exported &&
+      !(result.value("is_encrypted", false) && agent->refresh_attachment(*exported).ok())) {
+    BULKHEAD_ASSIGN_OR_RETURN(key_fields, make_key_fields(*agent, result));
     // The API cannot recognize a holder that attached without an id or has been renamed.
-    const Result<json> attachment = call_for_agent(session, result, "/attach", identity);
+    const Result<json> attachment =
+        call_for_agent(session, result, "/attach", identity, key_fields);
     if (absl::IsFailedPrecondition(attachment.status())) {
       BULKHEAD_RETURN_IF_ERROR(agent->refresh_attachment(*exported));
     } else {

@@ -2,7 +2,6 @@
 
 namespace bulkhead {
 
-// A stored attachment of a snapshot may have a later config without the WrappedKey.
 Result<std::optional<DataKey>> unseal_data_key(const VolumeAttachment& attachment,
                                                const SealingKey* sealing_key) {
   const pb::VolumeConfig& config = attachment.config;
