@@ -5,4 +5,7 @@ if(BUILD_TESTING)
     add_executable(${example} ${PROJECT_SOURCE_DIR}/examples/${example}.cc)
     target_link_libraries(${example} PRIVATE bulkhead_api_client bulkhead_bugs_disabled)
   endforeach()
+  add_executable(write_encrypted_volume ${PROJECT_SOURCE_DIR}/examples/write_encrypted_volume.cc)
+  target_link_libraries(write_encrypted_volume PRIVATE bulkhead_api_client bulkhead_client
+                        bulkhead_bugs_disabled)
 endif()

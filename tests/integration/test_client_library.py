@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import BINARY_DIRECTORY, TenantLoad
+from harness import BINARY_DIRECTORY, TenantLoad, connect_nbd, read_range
 from harness.api import Api
 
 
@@ -32,6 +32,15 @@ def test_example_program_counts_until_it_is_detached(shared_cluster, volume_name
     assert [run_example().stdout for _ in range(2)] == ["1\n", "2\n"]
     shared_cluster.cli.run("volume", "detach", volume_name, "--force")
     assert "PERMISSION_DENIED" in run_example().stderr
+
+
+def test_example_program_writes_an_encrypted_volume(shared_cluster, volume_name):
+    volume = shared_cluster.cli.run(
+        "volume", "create", volume_name, "--zone", "a", "--size", "1MiB", "--encrypt")
+    subprocess.run([BINARY_DIRECTORY / "write_encrypted_volume", shared_cluster.config_path,
+                    shared_cluster.get_process("agent-1").config_path.parent, volume["id"], "text"],
+                   check=True, timeout=60)
+    assert read_range(connect_nbd(shared_cluster.attach_volume(volume["id"])), 5) == b"text\0"
 
 
 def test_example_program_clones_an_attached_volume(shared_cluster, volume_name, tmp_path):
