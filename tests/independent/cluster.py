@@ -63,6 +63,7 @@ class Cluster:
         self.upgraded_programs: dict[str, Path] = {}
         self.directory = directory
         self.router_namespace: str | None = None
+        self.key_file: Path | None = None  # A cluster of the previous release has none.
 
     def run_program(self, *arguments: str, namespace: str | None = None,
                     program: Path | None = None) -> Any:
@@ -97,6 +98,7 @@ class Cluster:
                      "--servers-per-zone", ",".join([str(server_count)] + ["2"] * (zone_count - 1)),
                      "--shards", str(shard_count), "--server-bandwidth", "1Gbit", *options,
                      *["--netns"] * has_namespaces)
+        self.key_file = next(self.directory.glob("wrapping.key"), None)
         self.router_namespace = self.run_dev("status")["router_namespace"]
         config = tomllib.loads((self.directory / "client.toml").read_text())
         for agent in AGENTS:

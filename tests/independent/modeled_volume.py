@@ -135,7 +135,8 @@ def create_modeled_volume(testbed: Testbed, generator: random.Random, size_bytes
                           has_segments: bool) -> Iterator[ModeledVolume]:
     volume_id = testbed.cluster.run_client(
         "volume", "create", f"modeled-{generator.getrandbits(32)}", "--zone", ZONE, "--size",
-        str(size_bytes), *["--segment-size", str(SEGMENT_SIZE)] * has_segments)["id"]
+        str(size_bytes), *["--segment-size", str(SEGMENT_SIZE)] * has_segments,
+        *testbed.choose_encryption_options())["id"]
     log_event(f"created the modeled volume {volume_id}")
     volume = ModeledVolume(testbed, volume_id, [ZERO_VALUE] * (size_bytes // BLOCK_SIZE))
     volume.attach_volume()

@@ -72,11 +72,16 @@ class Testbed:
         self.volumes = [Volume(f"volume-{index}", *shape, AGENTS[index % len(AGENTS)])
                         for index, shape in enumerate(shapes)]
         self.client_indexes = itertools.count(1)
+        self.creation_numbers = itertools.count(seed)
         self.is_finished = threading.Event()
         self.disk_images: dict[str, Path] = {}
         # Of the previous episode and the present one.
         self.server_pids: deque[dict[str, int]] = deque(maxlen=2)
         self.rolled_back_servers: deque[set[str]] = deque(maxlen=2)
+
+    def choose_encryption_options(self) -> list[str]:
+        """Encrypts every second volume, and the seed decides which."""
+        return ["--encrypt"] if self.cluster.key_file and next(self.creation_numbers) % 2 else []
 
     def create_volume(self, volume: Volume) -> None:
         self.create_idle_volume(volume)
@@ -85,7 +90,8 @@ class Testbed:
     def create_idle_volume(self, volume: Volume) -> None:
         volume_id = self.cluster.run_client(
             "volume", "create", volume.name, "--zone", ZONE, "--size", str(volume.size_bytes),
-            *["--segment-size", str(SEGMENT_SIZE)] * self.has_segments)["id"]
+            *["--segment-size", str(SEGMENT_SIZE)] * self.has_segments,
+            *self.choose_encryption_options())["id"]
         log_event(f"created {volume.name} as {volume_id}")
         self.record.volumes[volume_id] = VolumeHistory(volume.layout.cells_per_block)
         if self.has_segments:
@@ -275,6 +281,8 @@ class Testbed:
                        has_segments: bool = False) -> bytes:
         """`has_segments` is for a segmented volume in a run without `--segments`."""
         options = ["--segment", str(segment_index)] * (has_segments or self.has_segments)
+        if self.cluster.key_file:
+            options += ["--key-file", str(self.cluster.key_file)]
         image_path = self.cluster.directory / "export.raw"
         # Only the later release reads the disks of both.
         program = next(iter(self.cluster.upgraded_programs.values()), None)
