@@ -24,20 +24,28 @@ def attach_volumes(cluster: Cluster, names: list[str], protocol: str) -> list[An
     return [cluster.cli.run("volume", "attach", name, "--protocol", protocol) for name in names]
 
 
-def compare_protocols(cluster: Cluster, options: argparse.Namespace) -> None:
-    names = [f"volume-{index}" for index in range(max(job.volume_count for job in JOBS))]
+def create_volumes(cluster: Cluster, prefix: str, options: argparse.Namespace,
+                   *create_options: str) -> list[str]:
+    """Returns the names of volumes that are written in full."""
+    names = [f"{prefix}-{index}" for index in range(max(job.volume_count for job in JOBS))]
     for name in names:
         cluster.cli.run("volume", "create", name, "--zone", "a", "--standby", "off",
-                        "--size", options.volume_mib * MIB)
+                        "--size", options.volume_mib * MIB, *create_options)
     prefill_volumes(cluster, attach_volumes(cluster, names, PROTOCOLS[0]), options)
+    return names
+
+
+def compare_variants(cluster: Cluster, variants: dict[str, tuple[list[str], str]],
+                     options: argparse.Namespace) -> None:
+    """Each variant has its volumes' names and its protocol."""
     agent_pids = [agent.pid for agent in cluster.list_processes("agent") if agent.pid]
-    print_header("Job", *(f"{protocol}, {unit}" for protocol in PROTOCOLS
+    print_header("Job", *(f"{variant}, {unit}" for variant in variants
                           for unit in ("IOPS", "agent's us")))
     for job in JOBS:
-        columns: list[list[float]] = [[] for _ in range(2 * len(PROTOCOLS))]
+        columns: list[list[float]] = [[] for _ in range(2 * len(variants))]
         for _ in range(options.repeat_count):
-            for protocol, rates, costs in zip(PROTOCOLS, columns[::2], columns[1::2]):
-                attachments = attach_volumes(cluster, names, protocol)
+            for variant, rates, costs in zip(variants.values(), columns[::2], columns[1::2]):
+                attachments = attach_volumes(cluster, *variant)
                 start_seconds = get_cpu_seconds(agent_pids)
                 rates.append(run_library_job(cluster, attachments, job, options).iops)
                 costs.append((get_cpu_seconds(agent_pids) - start_seconds) * 1e6
@@ -51,12 +59,19 @@ def main() -> None:
     parser.add_argument("--volume-mib", type=int, default=128)
     parser.add_argument("--seconds", type=float, default=2)
     parser.add_argument("--repeat-count", type=int, default=3)
+    parser.add_argument("--encryption", action="store_true",
+                        help="compare plaintext and encrypted volumes through NBD instead")
     parser.set_defaults(encrypt=False)
     options = parser.parse_args()
     with (tempfile.TemporaryDirectory(dir=options.directory) as directory,
           Cluster(Path(directory) / "cluster", zones=1, servers_per_zone=2,
-                  server_capacity="1GiB") as cluster):
-        compare_protocols(cluster, options)
+                  server_capacity="2GiB") as cluster):
+        names = create_volumes(cluster, "volume", options)
+        variants = {protocol: (names, protocol) for protocol in PROTOCOLS}
+        if options.encryption:
+            encrypted_names = create_volumes(cluster, "encrypted", options, "--encrypt")
+            variants = {"plaintext": (names, "nbd"), "encrypted": (encrypted_names, "nbd")}
+        compare_variants(cluster, variants, options)
 
 
 if __name__ == "__main__":
