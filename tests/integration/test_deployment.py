@@ -117,6 +117,23 @@ def test_generate_removes_unlisted_hosts_and_never_replaces_the_token_key(tmp_pa
     assert "no token key" in Cli().run_failing("region", "generate", *options)
 
 
+def test_generate_adds_a_wrapping_key_to_a_region_and_never_replaces_one(tmp_path):
+    write_inventory(tmp_path / "inventory.toml", "127.1.1", "a")
+    generate = ("region", "generate", "--inventory", tmp_path / "inventory.toml",
+                "--dir", tmp_path / "region")
+    Cli().run(*generate)
+    key_path = tmp_path / "region/wrapping.key"
+    copy_paths = list(tmp_path.glob("region/hosts/*/api/wrapping.key"))
+    assert {path.read_text() for path in copy_paths} == {key_path.read_text()}
+    key_path.write_text("ab" * 32)
+    assert "lacks the current wrapping key" in Cli().run_failing(*generate)
+
+    for path in (key_path, *copy_paths):
+        path.unlink()
+    assert "Back it up" in Cli().try_run(*generate).stderr
+    assert {path.read_text() for path in copy_paths} == {key_path.read_text()}
+
+
 @pytest.mark.parametrize("extensions", [["crt"], ["crt", "key"]])
 def test_generate_never_replaces_a_ca_whose_files_are_missing(tmp_path, extensions):
     options = ("--inventory", tmp_path / "inventory.toml", "--dir", tmp_path / "region")
