@@ -42,8 +42,7 @@ credit needs someone to refuse the write that would pin too much, and placement 
 unreserved bytes, and every volume with a snapshot on a surviving disk would stall beside half a disk of free rows. For the same reason a promotion is provisioned only if it leaves 5%.
 This is a stored flag. No existing rule covers it, because a disk at 100% looks the same whether creates or promotions have filled it.
 
-**Pinned rows still use the in-memory grants,** which a zone at level 3 needs anyway. A logged credit for them also needs the fetch of a snapshot to wait for the primary. Until then credits on an overcommitted disk leave 2%, as
-pinning writes do, so a rejoin finds the room that it found before.
+**Pinned rows first kept the in-memory grants,** and credits left 2% of an overcommitted disk for their rejoins. [Pin credits](pin-credits.md) replaced both.
 
 **New members start thin.** They first reserved their size and shrank after a second. In a pool that made each create wait for the other shards, and one simulated create in
 250 runs lost etcd and power before either member had its replica.

@@ -20,6 +20,9 @@
 #ifndef HAS_ROW_LOSS
 #define HAS_ROW_LOSS 0 /* A low disk frees trimmed rows, and a fetched snapshot shares rows. */
 #endif
+#ifndef IS_PIN_CREDIT
+#define IS_PIN_CREDIT 0 /* It ends at the next pairing. */
+#endif
 #ifndef WITNESS
 #define WITNESS 0
 #endif
@@ -42,6 +45,7 @@
 #define FREE_ROW_ALONE 14
 #define FETCH_ALONE 15
 #define KEEP_ROWS_ACROSS_CUTOVER 16
+#define STATE_RELEASED_CREDIT 17
 #ifndef BUG
 #define BUG 0
 #endif
@@ -289,7 +293,11 @@ active proctype Pair() {
       copy_member(durable, live);
       copy_member(durable_peer, peer);
       is_paired = true;
-      usable_credit = live.credit
+      if
+      :: IS_PIN_CREDIT -> release_credit()
+      :: else
+      fi;
+      usable_credit = (BUG == STATE_RELEASED_CREDIT -> durable.credit : live.credit)
     }
 
   /* Faults and other volumes. A crash keeps any prefix of the log. */

@@ -81,9 +81,19 @@ bool is_lost_content(const Buffer& block, std::uint32_t lost_checksum) {
   return is_lost_content(block, {&lost_checksum, 1});
 }
 
-void find_lost_content(Store& store, std::vector<ImageId> images, std::uint64_t offset,
-                       std::vector<std::uint32_t> checksums,
-                       absl::AnyInvocable<void(Buffer)> completion) {
+namespace {
+
+using ContentMatcher = bool (*)(const Buffer&, std::span<const std::uint32_t>);
+
+bool is_possible_content(const Buffer& block, std::span<const std::uint32_t> checksums) {
+  return std::ranges::any_of(checksums, [&](std::uint32_t checksum) {
+    return storage::verify_block(block.as_string_view(), checksum);
+  });
+}
+
+void find_content(Store& store, std::vector<ImageId> images, std::uint64_t offset,
+                  std::vector<std::uint32_t> checksums, ContentMatcher matches,
+                  absl::AnyInvocable<void(Buffer)> completion) {
   const ByteRange range{offset, kBlockSize};
   std::erase_if(checksums, std::not_fn(storage::has_data));
   // Zeros have no checksum, and so need no image that has not written the block.
@@ -101,13 +111,28 @@ void find_lost_content(Store& store, std::vector<ImageId> images, std::uint64_t 
   const ImageId image = images.front();
   images.erase(images.begin());
   store.read(image, range,
-             [&store, images = std::move(images), offset, checksums = std::move(checksums),
+             [&store, images = std::move(images), offset, checksums = std::move(checksums), matches,
               completion = std::move(completion)](ReadResult content) mutable {
-               if (is_lost_content(content.data, checksums))
-                 return completion(std::move(content.data));
-               find_lost_content(store, std::move(images), offset, std::move(checksums),
-                                 std::move(completion));
+               if (matches(content.data, checksums)) return completion(std::move(content.data));
+               find_content(store, std::move(images), offset, std::move(checksums), matches,
+                            std::move(completion));
              });
+}
+
+}  // namespace
+
+void find_lost_content(Store& store, std::vector<ImageId> images, std::uint64_t offset,
+                       std::vector<std::uint32_t> checksums,
+                       absl::AnyInvocable<void(Buffer)> completion) {
+  find_content(store, std::move(images), offset, std::move(checksums), is_lost_content,
+               std::move(completion));
+}
+
+void find_possible_content(Store& store, std::vector<ImageId> images, std::uint64_t offset,
+                           std::vector<std::uint32_t> checksums,
+                           absl::AnyInvocable<void(Buffer)> completion) {
+  find_content(store, std::move(images), offset, std::move(checksums), is_possible_content,
+               std::move(completion));
 }
 
 std::vector<ImageId> list_images(const Store& store, const ReplicaTable& replicas, PairId id) {

@@ -36,6 +36,10 @@ bool is_lost_content(const Buffer& block, std::span<const std::uint32_t> lost_ch
 void find_lost_content(Store& store, std::vector<ImageId> images, std::uint64_t offset,
                        std::vector<std::uint32_t> checksums,
                        absl::AnyInvocable<void(Buffer)> completion);
+// Likewise, but also passes a block that a checksum of format 2 or 3 does not rule out.
+void find_possible_content(Store& store, std::vector<ImageId> images, std::uint64_t offset,
+                           std::vector<std::uint32_t> checksums,
+                           absl::AnyInvocable<void(Buffer)> completion);
 // Every image of the pair on this node, whatever its replica's role. A repair searches all of them.
 std::vector<ImageId> list_images(const Store& store, const ReplicaTable& replicas, PairId id);
 // The same without the replica's head, for a caller that has read it.

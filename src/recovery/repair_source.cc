@@ -203,9 +203,9 @@ void RepairSource::search_images(const pb::PeerMessage& request, Reply reply) {
   if (reply.has_exact_block()) return queue_reply(std::move(reply));
   const PairId id(request.volume_id());
   const pb::FetchBlock& fetch = get_block_request(request);
-  auto add_block = [this, id, is_for_peer = request.has_fetch_block(),
+  auto add_block = [this, id, fetch, is_for_peer = request.has_fetch_block(),
                     reply = std::move(reply)](Buffer data) mutable {
-    if (data.empty()) return queue_reply(std::move(reply));
+    if (data.empty()) return rule_out_checksums(id, fetch, std::move(reply));
     // A peer's FOUND would vouch for the block by its sequence numbers.
     if (!is_for_peer) {
       pb::FetchedBlock& block = *reply.message.mutable_fetched_block();
@@ -222,6 +222,15 @@ void RepairSource::search_images(const pb::PeerMessage& request, Reply reply) {
   };
   find_lost_content(store_, list_images(store_, replicas_, id), fetch.offset(),
                     list_checksums(fetch), std::move(add_block));
+}
+
+void RepairSource::rule_out_checksums(PairId id, const pb::FetchBlock& fetch, Reply reply) {
+  find_possible_content(
+      store_, list_images(store_, replicas_, id), fetch.offset(), list_checksums(fetch),
+      [this, reply = std::move(reply)](const Buffer& data) mutable {
+        reply.message.mutable_fetched_block()->set_rules_out_checksums(data.empty());
+        queue_reply(std::move(reply));
+      });
 }
 
 bool RepairSource::Reply::has_exact_block() const {

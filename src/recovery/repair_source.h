@@ -41,6 +41,7 @@ class RepairSource {
   // versions of the replicas `store_ids`, and the second by the request's checksums.
   void search_replicas(const pb::PeerMessage& request, std::vector<PairId> store_ids, Reply reply);
   void search_images(const pb::PeerMessage& request, Reply reply);
+  void rule_out_checksums(PairId id, const pb::FetchBlock& fetch, Reply reply);
   void queue_reply(Reply reply);
   void send_replies();
 

@@ -281,7 +281,8 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
                .uses_acknowledged_origin = repair.acknowledged_origin.has_value(),
                .is_for_substitute = is_for_peer && write_sequence != 0 && repair.on_substitute,
                .is_outstanding = true,
-               .is_answered = request.is_answered};
+               .is_answered = request.is_answered,
+               .rules_out_checksums = request.rules_out_checksums};
   const auto get_meaning = [](const Request& sent) {
     return std::tuple(sent.epoch, sent.is_for_peer, sent.uses_acknowledged_origin,
                       sent.is_for_substitute);
@@ -335,6 +336,7 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   Request& request = entry->second;
   if (!std::exchange(request.is_outstanding, false)) return;
   request.is_answered = true;
+  request.rules_out_checksums = block.rules_out_checksums();
   if (runtime_.get_time() - request.first_sent_at < kAttemptTimeout / 2)
     attempt_timeouts_.erase(sender);
   Replica* replica = find_replica(address, repair);
@@ -466,14 +468,47 @@ bool Repairer::may_survive(Replica& replica, const Repair& repair) {
          may_predate_promotion(replica, origin) || !repair.exact_block.empty();
 }
 
+// The removed member is gone, so it cannot answer that its block is bad. An image that waited for
+// it would pin its replica's writes without end.
+bool Repairer::is_lost_for_good(const Replica& replica, const Repair& repair) {
+  const PairId id = replica.get_id();
+  const std::optional<BlockOrigin> origin = find_block_origin(store_, id, repair.range.offset);
+  const auto rules_out = [&](NodeId node_id, bool is_peer) {
+    const auto found = repair.requests.find({node_id, is_peer});
+    return found != repair.requests.end() && found->second.rules_out_checksums;
+  };
+  if (!origin || !is_from_earlier_pair(replica, *origin) || origin->has_uncommitted_write ||
+      repair.acknowledged_origin || !replica.is_paired() || repair.exact_checksums.empty() ||
+      !std::ranges::all_of(repair.exact_checksums, storage::has_data) ||
+      !rules_out(NodeId(replica.get_peer().node_id()), /*is_peer=*/true) ||
+      !std::ranges::all_of(list_other_holders(replica, repair), [&](const pb::Member* holder) {
+        const NodeId node_id(holder->node_id());
+        const auto found = repair.requests.find({node_id, false});
+        return rules_out(node_id, false) ||
+               (found != repair.requests.end() && found->second.link != nullptr &&
+                found->second.link->is_failing());
+      })) {
+    return false;
+  }
+  const Time now = runtime_.get_time();
+  Search& search = searches_.try_emplace(id, Search{replica.get_epoch(), now}).first->second;
+  if (search.epoch != replica.get_epoch()) search = {replica.get_epoch(), now};
+  if (now - search.started_at < kLastCopyTimeout) return false;
+  query_former_members(id);
+  return search.former_member_ids &&
+         std::ranges::all_of(*search.former_member_ids,
+                             [&](NodeId node_id) { return rules_out(node_id, false); });
+}
+
 // Once no earlier pair can help, the block stops holding back the release of their members. Only an
 // inherited mark permits an inexact block, so it stays until every holder has been searched.
 void Repairer::release_earlier_pairs(Replica& replica, Repair& repair) {
   const PairId id = replica.get_id();
   const std::uint64_t offset = repair.range.offset;
-  if (!repair.exhausted_origin ||
-      repair.exhausted_origin != find_block_origin(store_, id, offset) ||
-      !repair.exact_block.empty() || !repair.inexact_block.empty() ||
+  const bool is_exhausted =
+      repair.exhausted_origin && repair.exhausted_origin == find_block_origin(store_, id, offset);
+  if (!(is_exhausted || is_lost_for_good(replica, repair)) || !repair.exact_block.empty() ||
+      !repair.inexact_block.empty() ||
       !(repair.is_missing_on_peer || replicas_.get_trust().is_peer_lost(replica)) ||
       awaits_holder(replica, repair)) {
     return;
@@ -499,16 +534,26 @@ bool Repairer::check_last_copy_timeout(PairId id, const Repair& repair) {
   };
   if (repair.former_member_ids && std::ranges::all_of(*repair.former_member_ids, has_answered))
     return true;
+  query_former_members(id);
+  return false;
+}
+
+void Repairer::query_former_members(PairId id) {
   if (queried_ids_.insert(id).second) query_config_(id);
   if (!query_timer_.is_pending())
     query_timer_.start(kConfigQueryInterval, [this] { queried_ids_.clear(); });
-  return false;
 }
 
 // An answer from before the timeout may be outdated by then.
 void Repairer::apply_update(const pb::ConfigUpdate& update) {
   for (const pb::FormerMembers& members : update.former_members()) {
     const PairId id(members.volume_id());
+    if (const auto search = searches_.find(id);
+        search != searches_.end() &&
+        runtime_.get_time() - search->second.started_at >= kLastCopyTimeout) {
+      search->second.former_member_ids.emplace(members.node_ids().begin(),
+                                               members.node_ids().end());
+    }
     for (auto entry = repairs_.lower_bound({id, 0});
          entry != repairs_.end() && entry->first.first == id; ++entry) {
       if (runtime_.get_time() - entry->second.started_at < kLastCopyTimeout) continue;
@@ -573,6 +618,9 @@ void Repairer::finish_repair(const BlockAddress& address, bool is_readable) {
   Repair& repair = node.mapped();
   if (Replica* replica = replicas_.find_replica(address.first)) {
     replica->remove_write_observer(&repair);
+    if (!replica->has_inherited_marks()) searches_.erase(address.first);
+  } else {
+    searches_.erase(address.first);
   }
   // Only a repair in place has healed the snapshots too.
   snapshot_prober_.probe_block(address.first, address.second);

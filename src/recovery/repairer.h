@@ -73,7 +73,14 @@ class Repairer {
     bool uses_acknowledged_origin = false;
     bool is_for_substitute = false;
     bool is_outstanding = false;
-    bool is_answered = false;  // This request or an earlier one.
+    bool is_answered = false;          // This request or an earlier one.
+    bool rules_out_checksums = false;  // See FetchedBlock.
+  };
+  // A pair's wait for former members. It spans the single attempts of its repairs.
+  struct Search {
+    Epoch epoch;
+    Time started_at;
+    std::optional<std::vector<NodeId>> former_member_ids = {};  // As in Repair.
   };
   // In the order of increasing urgency.
   enum class Progress { kFinished, kWaiting, kBlocked };
@@ -143,6 +150,9 @@ class Repairer {
   bool awaits_holder(const Replica& replica, const Repair& repair);
   // For a block that the peer lacks too.
   bool may_survive(Replica& replica, const Repair& repair);
+  // Whether the block's checksum shows that no server which may return has it.
+  bool is_lost_for_good(const Replica& replica, const Repair& repair);
+  void query_former_members(PairId id);
   void release_earlier_pairs(Replica& replica, Repair& repair);
   void report_loss(PairId id, const Repair& repair);
   // Whether the wait for former members is over. It asks the controller which may still return.
@@ -168,6 +178,7 @@ class Repairer {
   Timer query_timer_;
   SnapshotProber snapshot_prober_{store_, replicas_};
   std::map<BlockAddress, Repair> repairs_;
+  std::map<PairId, Search> searches_;
   // Of the holders that are slower than kAttemptTimeout.
   std::map<NodeId, Duration> attempt_timeouts_;
   // The repairs take turns, because some wait for others, also for those of the peer.

@@ -141,10 +141,11 @@ bool SnapshotFetch::add_image(const pb::CutReply::List& list) {
                            !is_bug_injected("clone_partial_origin"));
   // What the holder has beyond this replica was reserved for a resize, and is zero.
   // The sequence number 0 marks a staged origin, which the holder may be.
-  return context_.index
-      .add_snapshot(base, snapshot_, Sequence(std::max<std::uint64_t>(list.sequence(), 1)),
-                    std::min(list.size_bytes(), stored->size))
-      .ok();
+  const Status status = context_.index.add_snapshot(
+      base, snapshot_, Sequence(std::max<std::uint64_t>(list.sequence(), 1)),
+      std::min(list.size_bytes(), stored->size));
+  if (status.ok() && base.snapshot_id == 0) context_.space.announce_sharing(image_.pair_id);
+  return status.ok();
 }
 
 void SnapshotFetch::queue_written_chunks(std::uint64_t end_index) {

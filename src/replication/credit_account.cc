@@ -37,7 +37,7 @@ void CreditAccount::add_debit(Sequence sequence, std::uint64_t byte_count) {
 }
 
 void CreditAccount::apply_statement(const CreditStatement& statement) {
-  if (is_shrinking_ || statement.sequence < revert_sequence_) return;
+  if (is_shrinking_ || statement.sequence < oldest_sequence_) return;
   stated_bytes_ = statement.credit_bytes;
   auto debit = debits_.begin();
   for (; debit != debits_.end() &&
@@ -62,12 +62,31 @@ void CreditAccount::begin_request(std::optional<std::uint64_t> shrink_target_byt
 bool CreditAccount::finish_request(const CreditStatement& statement) {
   is_request_pending_ = is_shrinking_ = false;
   apply_statement(statement);
-  return statement.sequence >= revert_sequence_;
+  return statement.sequence >= oldest_sequence_;
 }
 
 void CreditAccount::begin_revert(Sequence sequence) {
-  revert_sequence_ = sequence;
+  oldest_sequence_ = sequence;
   if (stated_bytes_) stated_bytes_ = 0;
+}
+
+void CreditAccount::begin_limit(Sequence sequence) {
+  oldest_sequence_ = std::max(oldest_sequence_, sequence);
+  if (!stated_bytes_) stated_bytes_ = 0;
+}
+
+// The primary sees its own rows, so its pin credit needs no word that none is shared.
+CreditStatement PairCredits::select_credit(const Member& member, const CreditStatement& statement) {
+  if (!member.is_for_pins) return statement;
+  if (member.is_mirror) return {statement.sequence, statement.pin_credit_bytes};
+  return {statement.sequence, statement.pin_credit_bytes.value_or(0)};
+}
+
+void PairCredits::apply_statement(bool is_mirror, const CreditStatement& statement) {
+  for (const bool is_for_pins : {false, true}) {
+    Member& member = get_member(is_mirror, is_for_pins);
+    member.account.apply_statement(select_credit(member, statement));
+  }
 }
 
 std::uint64_t KnownRows::count_unknown_chunks(ByteRange range) const {

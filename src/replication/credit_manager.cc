@@ -9,6 +9,7 @@ namespace {
 // The target doubles while requests follow each other faster than this, up to the limit.
 constexpr Duration kMinRequestInterval = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMaxTargetBytes = 256 * kMiB;
+constexpr std::uint64_t kMaxPinTargetBytes = 32 * kMiB;
 // After each of these, it is half of what the writes in it were debited.
 constexpr Duration kReviewInterval = std::chrono::seconds(1);
 // Space becomes free in the background, without an event.
@@ -22,70 +23,95 @@ constexpr Duration kReclaimStepDelay = std::chrono::milliseconds(1);
 constexpr Duration kReclaimRepeatInterval = std::chrono::seconds(20);
 
 std::uint64_t get_target_bytes(const Replica& replica, const PairCredits::Member& member) {
+  if (member.is_for_pins) return std::min(member.target_bytes, kMaxPinTargetBytes);
   return std::max(member.target_bytes, get_credit_floor(replica.get_config().size_bytes()));
+}
+
+void forget_unshared_rows(PairCredits& credits, Sequence sequence) {
+  PairCredits::Member& mirror = credits.get_member(/*is_mirror=*/true, /*is_for_pins=*/true);
+  mirror.account.begin_limit(sequence);
+  if (!is_bug_injected("keep_unshared_rows")) mirror.known_rows = {};
 }
 
 }  // namespace
 
 // A catch-up sends the current content of a short trim's range, which a later write can turn into
 // a write of all its chunks. A long trim creates rows only to hide those of a clone's origin.
-CreditManager::Debits CreditManager::compute_debits(const Replica& replica, ByteRange range,
-                                                    bool is_trim) const {
-  const bool may_create_rows =
-      !is_trim || (range.length <= kMaxIoSize && !is_bug_injected("free_short_trim")) ||
-      replica.get_config().has_origin();
-  if (!may_create_rows) return {};
-  const PairCredits& credits = replica.get_progress().credits;
-  Debits debits{.mirror_bytes = credits.mirror_rows.count_unknown_chunks(range) * kChunkSize};
-  if (!credits.primary.account.is_thin()) return debits;
-  debits.primary_bytes =
+std::uint64_t CreditManager::compute_debit(const Replica& replica, const Member& member,
+                                           ByteRange range, bool is_trim) const {
+  const PairId id = replica.get_id();
+  if (member.is_for_pins) {
+    if (!member.account.is_thin() || !replicas_.get_space().has_credits()) return 0;
+    return member.is_mirror && !is_bug_injected("debit_by_primary_pins")
+               ? member.known_rows.count_unknown_chunks(range) * kChunkSize
+               : store_.compute_newly_pinned_bytes(id, range);
+  }
+  if (is_trim && (range.length > kMaxIoSize || is_bug_injected("free_short_trim")) &&
+      !replica.get_config().has_origin()) {
+    return 0;
+  }
+  if (member.is_mirror && !is_bug_injected("debit_by_primary_rows"))
+    return member.known_rows.count_unknown_chunks(range) * kChunkSize;
+  if (!member.account.is_thin()) return 0;
+  std::uint64_t byte_count =
       round_up(range.get_end(), kChunkSize) - round_down(range.offset, kChunkSize);
-  store_.visit_head_rows(replica.get_id(), range,
-                         [&](std::uint64_t) { debits.primary_bytes -= kChunkSize; });
-  if (is_bug_injected("debit_by_primary_rows")) debits.mirror_bytes = debits.primary_bytes;
-  return debits;
+  store_.visit_head_rows(id, range, [&](std::uint64_t) { byte_count -= kChunkSize; });
+  return byte_count;
 }
 
 bool CreditManager::can_write(Replica& replica, ByteRange range, bool is_trim) {
-  PairCredits& credits = replica.get_progress().credits;
-  const std::uint64_t primary_bytes = credits.primary.account.get_usable_bytes();
-  const std::uint64_t mirror_bytes = credits.mirror.account.get_usable_bytes();
-  if (range.length + 2 * kChunkSize <= std::min(primary_bytes, mirror_bytes)) return true;
-  const Debits debits = compute_debits(replica, range, is_trim);
-  if (debits.primary_bytes > primary_bytes)
-    request_credit(replica, credits.primary, debits.primary_bytes, std::nullopt);
-  if (debits.mirror_bytes > mirror_bytes) {
-    request_credit(replica, credits.mirror, debits.mirror_bytes,
-                   credits.mirror_rows.find_open_query(range));
+  bool has_credits = true;
+  for (Member& member : replica.get_progress().credits.members) {
+    const std::uint64_t usable_bytes = member.account.get_usable_bytes();
+    if (range.length + 2 * kChunkSize <= usable_bytes) continue;
+    std::uint64_t needed_bytes = compute_debit(replica, member, range, is_trim);
+    if (needed_bytes <= usable_bytes) continue;
+    has_credits = false;
+    if (runtime_.get_time() >= member.retry_at && std::exchange(member.repeats_queries, false))
+      member.known_rows.reopen_queries();
+    const auto first_index =
+        member.is_mirror ? member.known_rows.find_open_query(range) : std::nullopt;
+    // A need that the answer will refute must cause no eviction and no purge.
+    if (first_index && member.is_for_pins)
+      needed_bytes = store_.compute_newly_pinned_bytes(replica.get_id(), range);
+    request_credit(replica, member, needed_bytes, first_index);
   }
-  return debits.primary_bytes <= primary_bytes && debits.mirror_bytes <= mirror_bytes;
+  return has_credits;
 }
 
 void CreditManager::debit_write(Replica& replica, Sequence sequence, ByteRange range,
                                 bool is_trim) {
   PairCredits& credits = replica.get_progress().credits;
-  const Debits debits = compute_debits(replica, range, is_trim);
-  credits.primary.account.add_debit(sequence, debits.primary_bytes);
-  credits.mirror.account.add_debit(sequence, debits.mirror_bytes);
-  credits.recent_debit_bytes += std::max(debits.primary_bytes, debits.mirror_bytes);
   if (is_trim) credits.last_trim_sequence = sequence;
-  if (!is_trim && debits.mirror_bytes > 0) credits.mirror_rows.add_range(range);
-}
-
-void CreditManager::request_ahead(Replica& replica) {
-  PairCredits& credits = replica.get_progress().credits;
-  if (credits.recent_debit_bytes == 0) return;
-  for (Member* member : {&credits.primary, &credits.mirror}) {
-    if (member->account.get_usable_bytes() <= get_target_bytes(replica, *member) / 2)
-      request_credit(replica, *member, /*needed_bytes=*/0, std::nullopt);
+  for (Member& member : credits.members) {
+    const std::uint64_t byte_count = compute_debit(replica, member, range, is_trim);
+    if (byte_count == 0) continue;
+    member.account.add_debit(sequence, byte_count);
+    member.recent_debit_bytes += byte_count;
+    if (member.is_mirror && !is_trim) member.known_rows.add_range(range);
+    if (!member.is_mirror && member.is_for_pins)
+      replicas_.get_space().get_pins().use_credit(replica.get_id(), byte_count);
   }
 }
 
-void CreditManager::begin_revert(Replica& replica, Sequence sequence) {
+void CreditManager::request_ahead(Replica& replica) {
+  for (Member& member : replica.get_progress().credits.members) {
+    if (member.recent_debit_bytes > 0 &&
+        member.account.get_usable_bytes() <= get_target_bytes(replica, member) / 2) {
+      request_credit(replica, member, /*needed_bytes=*/0, std::nullopt);
+    }
+  }
+}
+
+void CreditManager::begin_snapshot_record(Replica& replica, const pb::SnapshotRecord& record) {
   PairCredits& credits = replica.get_progress().credits;
-  credits.primary.account.begin_revert(sequence);
-  credits.mirror.account.begin_revert(sequence);
-  credits.mirror_rows = {};
+  const Sequence sequence(record.sequence());
+  forget_unshared_rows(credits, sequence);
+  if (record.revert_number() == 0) return;
+  for (const bool is_mirror : {false, true}) {
+    credits.get_member(is_mirror).account.begin_revert(sequence);
+    credits.get_member(is_mirror).known_rows = {};
+  }
 }
 
 void CreditManager::request_credit(Replica& replica, Member& member, std::uint64_t needed_bytes,
@@ -94,14 +120,15 @@ void CreditManager::request_credit(Replica& replica, Member& member, std::uint64
   const Time now = runtime_.get_time();
   if (now < member.retry_at && !first_index) {
     if (needed_bytes == 0) return;
-    if (needed_bytes >= member.refused_bytes) return schedule_retry(replica);
+    if (needed_bytes >= member.refused_bytes)
+      return member.is_for_pins ? snapshot_space_.schedule_retry(replica) : schedule_retry(replica);
   }
   const bool is_frequent = now < std::exchange(member.requested_at, now) + kMinRequestInterval;
   const std::uint64_t factor = is_frequent ? 2 : 1;
   member.target_bytes = std::min(
       (needed_bytes > 0 ? 4 : factor) * std::max(get_target_bytes(replica, member), needed_bytes),
       kMaxTargetBytes);
-  member.shrink_target_bytes = 0;
+  member.shrink_target_bytes.reset();
   pb::CreditRequest request;
   request.set_needed_bytes(needed_bytes);
   if (first_index) request.set_first_index(*first_index);
@@ -114,7 +141,8 @@ void CreditManager::send_request(Replica& replica, Member& member, pb::CreditReq
   member.account.begin_request(request.may_shrink() ? std::optional(request.target_bytes())
                                                     : std::nullopt);
   member.needed_bytes = request.needed_bytes();
-  if (&member == &replica.get_progress().credits.primary) return serve_request(replica, request);
+  request.set_is_for_pins(member.is_for_pins);
+  if (!member.is_mirror) return serve_request(replica, request);
   ++request_count_;
   if (request.needed_bytes() > 0) ++awaited_request_count_;
   pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
@@ -124,9 +152,32 @@ void CreditManager::send_request(Replica& replica, Member& member, pb::CreditReq
 
 void CreditManager::handle_message(Replica& replica, const pb::PeerMessage& message) {
   if (message.has_credit_request()) return serve_request(replica, message.credit_request());
-  Member& mirror = replica.get_progress().credits.mirror;
-  if (message.credit_reply().is_reclaim_hint()) return begin_reclaim(replica, mirror);
-  handle_reply(replica, mirror, message.credit_reply());
+  const pb::CreditReply& reply = message.credit_reply();
+  PairCredits& credits = replica.get_progress().credits;
+  Member& mirror = credits.get_member(/*is_mirror=*/true, reply.is_for_pins());
+  if (reply.is_reclaim_hint()) return begin_reclaim(replica, mirror);
+  // It follows all statements from before the fetch.
+  if (reply.is_sharing_hint()) return forget_unshared_rows(credits, Sequence());
+  handle_reply(replica, mirror, reply);
+}
+
+void CreditManager::list_free_chunks(PairId id, const pb::CreditRequest& request,
+                                     pb::CreditReply& reply) const {
+  reply.set_first_index(request.first_index());
+  auto& masks = *reply.mutable_row_masks();
+  masks.Resize(KnownRows::kQueryChunkCount / KnownRows::kChunksPerMask,
+               request.is_for_pins() ? UINT64_MAX : 0);
+  const ByteRange range{request.first_index() * kChunkSize,
+                        KnownRows::kQueryChunkCount * kChunkSize};
+  store_.visit_head_rows(id, range, [&](std::uint64_t index) {
+    if (request.is_for_pins() &&
+        store_.compute_newly_pinned_bytes(id, {index * kChunkSize, kChunkSize}) == 0) {
+      return;
+    }
+    const std::uint64_t bit = index - request.first_index();
+    masks[static_cast<int>(bit / KnownRows::kChunksPerMask)] ^= std::uint64_t{1}
+                                                                << bit % KnownRows::kChunksPerMask;
+  });
 }
 
 void CreditManager::serve_request(Replica& replica, const pb::CreditRequest& request) {
@@ -139,28 +190,25 @@ void CreditManager::serve_request(Replica& replica, const pb::CreditRequest& req
         id, {offset, std::min(KnownRows::kQueryChunkCount * kChunkSize, stored.size - offset)},
         std::min(Sequence(request.freed_trim_sequence()), stored.committed_sequence));
   }
-  replicas_.get_space().adjust_credit(replica, request);
+  request.is_for_pins() ? snapshot_space_.adjust_pin_credit(replica, request)
+                        : replicas_.get_space().adjust_credit(replica, request);
   pb::PeerMessage message = make_peer_message(id, replica.get_pairing_id());
   pb::CreditReply& reply = *message.mutable_credit_reply();
-  reply.set_sequence(replica.get_stored().last_sequence);
-  if (const auto credit_bytes = store_.get_credit(id)) reply.set_credit_bytes(*credit_bytes);
-  if (request.has_first_index() && request.first_index() < kMaxVolumeSize / kChunkSize) {
-    reply.set_first_index(request.first_index());
-    auto& masks = *reply.mutable_row_masks();
-    masks.Resize(KnownRows::kQueryChunkCount / KnownRows::kChunksPerMask, 0);
-    const ByteRange range{request.first_index() * kChunkSize,
-                          KnownRows::kQueryChunkCount * kChunkSize};
-    store_.visit_head_rows(id, range, [&](std::uint64_t index) {
-      const std::uint64_t bit = index - request.first_index();
-      masks[static_cast<int>(bit / KnownRows::kChunksPerMask)] |=
-          std::uint64_t{1} << bit % KnownRows::kChunksPerMask;
-    });
+  reply.set_sequence(stored.last_sequence);
+  reply.set_is_for_pins(request.is_for_pins());
+  write_statement(replicas_.get_space().state_credits(replica), reply);
+  if (!replica.is_primary() && request.has_first_index() &&
+      request.first_index() < kMaxVolumeSize / kChunkSize) {
+    list_free_chunks(id, request, reply);
   }
   auto send_reply = scope_.wrap([this, id, message = std::move(message)] {
     Replica* flushed = replicas_.find_pairing(id, message.exchange_id());
     if (flushed == nullptr) return;
     if (!flushed->is_primary()) return send_to_peer_(*flushed, message);
-    handle_reply(*flushed, flushed->get_progress().credits.primary, message.credit_reply());
+    handle_reply(*flushed,
+                 flushed->get_progress().credits.get_member(/*is_mirror=*/false,
+                                                            message.credit_reply().is_for_pins()),
+                 message.credit_reply());
   });
   if (is_bug_injected("volatile_credit"))
     return static_cast<void>(runtime_.schedule(Duration::zero(), std::move(send_reply)));
@@ -168,16 +216,19 @@ void CreditManager::serve_request(Replica& replica, const pb::CreditRequest& req
 }
 
 void CreditManager::handle_reply(Replica& replica, Member& member, const pb::CreditReply& reply) {
-  if (member.account.finish_request(read_statement(Sequence(reply.sequence()), reply)) &&
-      !reply.row_masks().empty() && &member == &replica.get_progress().credits.mirror)
-    replica.get_progress().credits.mirror_rows.add_answer(
+  const CreditStatement statement =
+      PairCredits::select_credit(member, read_statement(Sequence(reply.sequence()), reply));
+  if (member.account.finish_request(statement) && !reply.row_masks().empty()) {
+    member.known_rows.add_answer(
         reply.first_index(),
         {reply.row_masks().data(), static_cast<std::size_t>(reply.row_masks_size())});
-  if (reply.has_credit_bytes() &&
-      reply.credit_bytes() < std::max(member.needed_bytes, get_target_bytes(replica, member))) {
+  }
+  if (const std::uint64_t credit_bytes = statement.credit_bytes.value_or(UINT64_MAX);
+      credit_bytes < std::max(member.needed_bytes, get_target_bytes(replica, member))) {
     member.retry_at = runtime_.get_time() + kCreditRetryInterval;
-    member.refused_bytes =
-        reply.credit_bytes() < member.needed_bytes ? member.needed_bytes : UINT64_MAX;
+    member.refused_bytes = credit_bytes < member.needed_bytes ? member.needed_bytes : UINT64_MAX;
+    // A trim, or the deletion of a snapshot, may end the sharing that the write waits for.
+    member.repeats_queries = member.is_for_pins && credit_bytes < member.needed_bytes;
   }
   if (member.reclaim_index) schedule_reclaim_step(replica, member, kReclaimStepDelay);
   ++generation_;
@@ -235,7 +286,7 @@ void CreditManager::request_reclaims() {
       continue;
     }
     if (replica.is_primary()) {
-      begin_reclaim(replica, replica.get_progress().credits.primary);
+      begin_reclaim(replica, replica.get_progress().credits.get_member(/*is_mirror=*/false));
       continue;
     }
     pb::PeerMessage message = make_peer_message(id, replica.get_pairing_id());
@@ -259,13 +310,11 @@ void CreditManager::begin_reclaim(Replica& replica, Member& member) {
 
 // Like a shrink, a step follows the earlier writes, and no later write relies on its rows.
 void CreditManager::schedule_reclaim_step(Replica& replica, Member& member, Duration delay) {
-  const bool is_mirror = &member == &replica.get_progress().credits.mirror;
-  const auto run_step = [this, is_mirror, id = replica.get_id(),
+  const auto run_step = [this, is_mirror = member.is_mirror, id = replica.get_id(),
                          pairing_id = replica.get_pairing_id()] {
     Replica* current = replicas_.find_pairing(id, pairing_id);
     if (current == nullptr || !current->is_paired()) return;
-    PairCredits& credits = current->get_progress().credits;
-    Member& target = is_mirror ? credits.mirror : credits.primary;
+    Member& target = current->get_progress().credits.get_member(is_mirror);
     if (!target.reclaim_index || target.account.is_request_pending() ||
         runtime_.get_time() < target.reclaimed_at + kReclaimDelay) {
       return;
@@ -274,8 +323,7 @@ void CreditManager::schedule_reclaim_step(Replica& replica, Member& member, Dura
     *target.reclaim_index += KnownRows::kQueryChunkCount;
     if (*target.reclaim_index * kChunkSize >= current->get_config().size_bytes())
       target.reclaim_index.reset();
-    if (is_mirror && !is_bug_injected("keep_reclaimed_rows"))
-      credits.mirror_rows.forget_query_range(first_index);
+    if (!is_bug_injected("keep_reclaimed_rows")) target.known_rows.forget_query_range(first_index);
     pb::CreditRequest request;
     request.set_may_shrink(true);
     request.set_first_index(first_index);
@@ -300,23 +348,23 @@ void CreditManager::schedule_review(PairId id) {
 }
 
 bool CreditManager::review_credits(Replica& replica) {
-  PairCredits& credits = replica.get_progress().credits;
-  const std::uint64_t debit_bytes = std::exchange(credits.recent_debit_bytes, 0);
-  bool needs_review = debit_bytes > 0 || is_waiting_for_space(replica);
-  for (Member* member : {&credits.primary, &credits.mirror}) {
-    needs_review |= member->account.is_request_pending();
-    if (member->account.is_request_pending()) continue;
-    member->target_bytes = std::min(round_up(debit_bytes / 2, kChunkSize), kMaxTargetBytes);
-    const std::uint64_t target_bytes = get_target_bytes(replica, *member);
+  bool needs_review = is_waiting_for_space(replica);
+  for (Member& member : replica.get_progress().credits.members) {
+    const std::uint64_t debit_bytes = std::exchange(member.recent_debit_bytes, 0);
+    needs_review |= debit_bytes > 0 || member.account.is_request_pending();
+    if (member.account.is_request_pending() || (member.is_for_pins && !member.account.is_thin()))
+      continue;
+    member.target_bytes = std::min(round_up(debit_bytes / 2, kChunkSize), kMaxTargetBytes);
+    const std::uint64_t target_bytes = get_target_bytes(replica, member);
     // A member whose rows and target cover its size keeps its whole reservation.
-    if (std::min(member->account.get_usable_bytes(), replica.get_config().size_bytes()) <=
+    if (std::min(member.account.get_usable_bytes(), replica.get_config().size_bytes()) <=
             (debit_bytes > 0 ? 2 : 1) * target_bytes ||
-        std::exchange(member->shrink_target_bytes, target_bytes) == target_bytes) {
+        std::exchange(member.shrink_target_bytes, target_bytes) == target_bytes) {
       continue;
     }
     pb::CreditRequest request;
     request.set_may_shrink(true);
-    send_request(replica, *member, request);
+    send_request(replica, member, request);
   }
   return needs_review;
 }

@@ -2,20 +2,22 @@
 
 #include <absl/container/btree_set.h>
 
-#include "replication/replica_table.h"
+#include "replication/snapshot_space.h"
 
 namespace bulkhead {
 
 // Lets a primary sequence a write only if both members have logged a credit for the rows that it
-// may add to their heads, and keeps those credits small (docs/space.md).
+// may add to their heads or pin, and keeps those credits small (docs/space.md).
 class CreditManager {
  public:
   using PeerSender = absl::AnyInvocable<void(Replica&, const pb::PeerMessage&)>;
 
-  CreditManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerSender send_to_peer)
+  CreditManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
+                SnapshotSpace& snapshot_space, PeerSender send_to_peer)
       : runtime_(runtime),
         store_(store),
         replicas_(replicas),
+        snapshot_space_(snapshot_space),
         send_to_peer_(std::move(send_to_peer)) {}
 
   // For a paired primary. If the answer is no, a change of the replica follows.
@@ -24,11 +26,11 @@ class CreditManager {
   void debit_write(Replica& replica, Sequence sequence, ByteRange range, bool is_trim);
   // Call after a write. Asks for more before a credit runs out.
   void request_ahead(Replica& replica);
-  static void begin_revert(Replica& replica, Sequence sequence);
+  static void begin_snapshot_record(Replica& replica, const pb::SnapshotRecord& record);
   // While it stays the same, can_write() need not be asked again for a write that it has refused.
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
 
-  // Whether a member has just refused the credit for a write.
+  // Whether a member has just refused the credit for a new chunk.
   [[nodiscard]] bool is_waiting_for_space(const Replica& replica) const;
   [[nodiscard]] absl::btree_set<PairId> list_waiting_ids() const;
   // Both since the start, and only to mirrors.
@@ -42,18 +44,15 @@ class CreditManager {
  private:
   using Member = PairCredits::Member;
 
-  struct Debits {
-    std::uint64_t primary_bytes = 0;
-    std::uint64_t mirror_bytes = 0;
-  };
-
-  [[nodiscard]] Debits compute_debits(const Replica& replica, ByteRange range, bool is_trim) const;
+  [[nodiscard]] std::uint64_t compute_debit(const Replica& replica, const Member& member,
+                                            ByteRange range, bool is_trim) const;
   // `needed_bytes` is 0 if no write waits.
   void request_credit(Replica& replica, Member& member, std::uint64_t needed_bytes,
                       std::optional<std::uint64_t> first_index);
   void send_request(Replica& replica, Member& member, pb::CreditRequest request);
   // On either member.
   void serve_request(Replica& replica, const pb::CreditRequest& request);
+  void list_free_chunks(PairId id, const pb::CreditRequest& request, pb::CreditReply& reply) const;
   void handle_reply(Replica& replica, Member& member, const pb::CreditReply& reply);
   void schedule_retry(Replica& replica);
   void schedule_review(PairId id);
@@ -67,6 +66,7 @@ class CreditManager {
   Runtime& runtime_;
   Store& store_;
   ReplicaTable& replicas_;
+  SnapshotSpace& snapshot_space_;
   PeerSender send_to_peer_;
   std::uint64_t generation_ = 0;
   std::uint64_t request_count_ = 0;

@@ -292,8 +292,7 @@ void PairManager::handle_sync_request(Replica& replica, const pb::PeerMessage& m
     }
     pb::PeerMessage reply = make_peer_message(PairId(message.volume_id()), message.exchange_id());
     *reply.mutable_sync_reply() = describe_replica(*flushed);
-    if (const auto credit_bytes = store_.get_credit(flushed->get_id()))
-      reply.mutable_sync_reply()->set_credit_bytes(*credit_bytes);
+    write_statement(replicas_.get_space().state_credits(*flushed), *reply.mutable_sync_reply());
     send_to_peer(*flushed, reply);
   });
 }
@@ -320,8 +319,8 @@ void PairManager::handle_sync_reply(Replica& replica, const pb::PeerMessage& mes
     // Both members have flushed since their credits last changed.
     const Sequence sequence = replica.get_stored().last_sequence;
     PairCredits& credits = replica.get_progress().credits;
-    credits.primary.account.apply_statement({sequence, store_.get_credit(replica.get_id())});
-    credits.mirror.account.apply_statement(read_statement(sequence, message.sync_reply()));
+    credits.apply_statement(/*is_mirror=*/false, replicas_.get_space().state_credits(replica));
+    credits.apply_statement(/*is_mirror=*/true, read_statement(sequence, message.sync_reply()));
   } else {
     abandon_sync(replica);
   }

@@ -61,6 +61,7 @@ Status ReplicaTable::load_replicas() {
     replica.has_proof_ = false;
     replica.is_checked_ = is_bug_injected("skip_startup_check");
     recover_snapshot_record(replica);
+    space_.get_pins().restore_credit(replica);
     space_.resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
     if (damage && damage->affects(id) && !is_bug_injected("trust_damaged_log")) {
@@ -214,6 +215,11 @@ void ReplicaTable::record_copied_marks(Replica& replica) {
   save_record(replica);
 }
 
+void ReplicaTable::log_pin_credit(Replica& replica, std::uint32_t chunk_count) {
+  replica.record_.set_pin_credit_count(chunk_count);
+  save_record(replica);
+}
+
 void ReplicaTable::set_audit(Replica& replica, pb::BlockAudit audit) {
   if (replica.get_record().audit() == audit) return;
   replica.record_.set_audit(audit);
@@ -269,6 +275,7 @@ void ReplicaTable::commit_writes(Replica& replica, Sequence sequence) {
 void ReplicaTable::pair_replica(Replica& replica) {
   commit_writes(replica, replica.get_stored().last_sequence);
   if (replica.pair()) save_record(replica);
+  space_.get_pins().set_credit(replica, 0);  // It has stored all that its peer has logged.
   notify_change(replica.get_id());
 }
 

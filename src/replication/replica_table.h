@@ -57,6 +57,7 @@ class ReplicaTable {
   void record_received_substitute(Replica& replica, Sequence sequence);
   void commit_writes(Replica& replica, Sequence sequence);
   void pair_replica(Replica& replica);
+  void log_pin_credit(Replica& replica, std::uint32_t chunk_count);  // For PinLedger.
   void unpair_replica(Replica& replica);
   void set_writer(Replica& replica, std::uint64_t writer_id);
   void raise_writer_number(Replica& replica, std::uint64_t writer_number);

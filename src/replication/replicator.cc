@@ -27,7 +27,7 @@ Replicator::Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas,
       scheduler_(scheduler),
       on_progress_(std::move(on_progress)),
       space_(runtime, store, replicas, std::bind_front(&Replicator::send_to_peer, this)),
-      credits_(runtime, store, replicas, std::bind_front(&Replicator::send_to_peer, this)),
+      credits_(runtime, store, replicas, space_, std::bind_front(&Replicator::send_to_peer, this)),
       flush_timer_(runtime),
       activity_timer_(runtime) {}
 
@@ -88,8 +88,7 @@ void Replicator::submit_snapshot_record(Replica& replica, pb::SnapshotRecord rec
   pb::PeerMessage message = make_next_write(replica);
   record.set_sequence(message.write().sequence());
   *message.mutable_write()->mutable_snapshot_record() = record;
-  if (record.revert_number() != 0)
-    CreditManager::begin_revert(replica, Sequence(record.sequence()));
+  CreditManager::begin_snapshot_record(replica, record);
   send_to_mirror(replica, message, {});
   if (replicas_.append_snapshot_record(replica, record)) add_to_flush_batch(replica);
 }
@@ -206,7 +205,7 @@ void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer p
       return;
     }
     space_.consume_grant(*replica, write.pinned_bytes());
-    // It may hold snapshots that the primary lacks. It is then replaced like a lost member.
+    // Without a pin credit it may lack the space. It is then replaced like a lost member.
     if (!replicas_.get_space().make_room_for_write(*replica, {write.offset(), write.length()},
                                                    payload.empty()))
       return replicas_.unpair_replica(*replica);
@@ -214,8 +213,7 @@ void Replicator::handle_primary_message(const pb::PeerMessage& message, Buffer p
         payload.size(), write.is_hot(), runtime_.get_time()));
     replicas_.append_write(*replica, {write.offset(), write.length()}, std::move(payload));
     if (is_bug_injected("acknowledge_before_mirror_flush")) {
-      return handle_durable(*replica,
-                            {Sequence(write.sequence()), store_.get_credit(replica->get_id())});
+      return handle_durable(*replica, replicas_.get_space().state_credits(*replica));
     }
     add_to_flush_batch(*replica);
   } else if (message.has_space_request()) {
@@ -251,8 +249,8 @@ void Replicator::handle_mirror_message(const pb::PeerMessage& message) {
   } else {
     const Sequence sequence(message.durable_sequence());
     replica->get_progress().mirror_durable_sequence = sequence;
-    replica->get_progress().credits.mirror.account.apply_statement(
-        read_statement(sequence, message));
+    replica->get_progress().credits.apply_statement(/*is_mirror=*/true,
+                                                    read_statement(sequence, message));
     if (message.constrains_tenant()) get_flow(*replica)->constrain_tenant(runtime_.get_time());
     advance_commit(*replica);
   }
@@ -277,9 +275,8 @@ void Replicator::flush_batch() {
     Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr) continue;
     replica->get_load().is_in_flush_batch = false;
-    entries.push_back({id,
-                       replica->get_pairing_id(),
-                       {replica->get_stored().last_sequence, store_.get_credit(id)}});
+    entries.push_back(
+        {id, replica->get_pairing_id(), replicas_.get_space().state_credits(*replica)});
   }
   unflushed_ids_.clear();
   store_.flush([this, entries = std::move(entries),
@@ -296,12 +293,12 @@ void Replicator::flush_batch() {
 void Replicator::handle_durable(Replica& replica, const CreditStatement& statement) {
   if (replica.is_primary()) {
     replica.get_progress().local_durable_sequence = statement.sequence;
-    replica.get_progress().credits.primary.account.apply_statement(statement);
+    replica.get_progress().credits.apply_statement(/*is_mirror=*/false, statement);
     return advance_commit(replica);
   }
   pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
   message.set_durable_sequence(statement.sequence);
-  if (statement.credit_bytes) message.set_credit_bytes(*statement.credit_bytes);
+  write_statement(statement, message);
   message.set_constrains_tenant(get_flow(replica)->should_constrain_primary(runtime_.get_time()));
   send_to_primary(replica, message);
 }

@@ -1,5 +1,6 @@
 #include "replication/snapshot_space.h"
 
+#include "common/saturating.h"
 #include "protocol/segment_layout.h"
 #include "protocol/snapshot_space_limits.h"
 
@@ -15,16 +16,49 @@ constexpr Duration kMaxReleaseWait = std::chrono::seconds(10);
 constexpr std::uint64_t kMaxExtraGrant = 32 * kMiB;
 constexpr std::uint64_t kExtraGrantDivisor = 256;
 constexpr std::uint64_t kExtraGrantPercent = 1;
+constexpr std::uint64_t kExtraPinCreditDivisor = 32;
 constexpr Duration kIdleGrantInterval = std::chrono::milliseconds(500);
 // A withdrawal renews the requests of the other reverts that were checked within this time.
 constexpr Duration kRevertRequestLifetime = std::chrono::seconds(5);
 
 }  // namespace
 
+void SnapshotSpace::adjust_pin_credit(Replica& replica, const pb::CreditRequest& request) {
+  PinLedger& pins = replicas_.get_space().get_pins();
+  const std::uint64_t credit_bytes = pins.get_credit(replica.get_id());
+  const std::uint64_t target_bytes = round_down(request.target_bytes(), kChunkSize);
+  if (request.may_shrink()) return pins.set_credit(replica, std::min(credit_bytes, target_bytes));
+  get_account(replica);  // For is_low().
+  const std::uint64_t needed_bytes =
+      subtract_saturating(round_up(request.needed_bytes(), kChunkSize), credit_bytes);
+  if (!store_.may_pin_rows(replica.get_id()) || !make_room_for_pinning(needed_bytes)) return;
+  const std::uint64_t limit = store_.get_nominal_capacity() / 100 * kExtraGrantPercent;
+  const std::uint64_t extra_bytes =
+      std::min({subtract_saturating(target_bytes, credit_bytes + needed_bytes),
+                subtract_saturating(limit, store_.get_pin_credit() + needed_bytes) / 2,
+                (store_.get_free_bytes() - needed_bytes) / kExtraPinCreditDivisor});
+  pins.set_credit(replica, credit_bytes + needed_bytes + round_down(extra_bytes, kChunkSize));
+}
+
+void SnapshotSpace::announce_sharing(PairId id) {
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr || !replica->is_paired() || replica->is_primary() ||
+      !replicas_.get_space().has_credits()) {
+    return;
+  }
+  pb::PeerMessage message = make_peer_message(id, replica->get_pairing_id());
+  message.mutable_credit_reply()->set_is_sharing_hint(true);
+  store_.flush(scope_.wrap([this, id, message] {
+    if (Replica* flushed = replicas_.find_pairing(id, message.exchange_id()))
+      send_to_peer_(*flushed, message);
+  }));
+}
+
 // A mirror that cannot store a write leaves the pair, and only a pair can make the repairs that
 // release the mirror's retained image. Until those are done, any chunk may be shared with that
 // image, except one with an inherited mark (see CopyTarget::unshare_marked_block()).
 std::uint64_t SnapshotSpace::compute_debit_bytes(const Replica& replica, ByteRange range) const {
+  if (replicas_.get_space().has_credits()) return 0;
   const std::uint64_t own_bytes = store_.compute_newly_pinned_bytes(replica.get_id(), range);
   if (!replica.has_inherited_marks() ||
       std::ranges::count(replica.get_former_members(), replica.get_peer().node_id(),

@@ -8,8 +8,9 @@
 
 namespace bulkhead {
 
-// Sets aside, on both members, the unreserved space that a write pins for snapshots ("Space" in
-// docs/snapshot-protocol.md). The mirror grants it ahead, so that few writes wait for a round trip.
+// Decides what a node's snapshots may take: pin credits, reverts and fetches ("Space" in
+// docs/snapshot-protocol.md). Below feature level 4, a mirror's grant takes the place of its pin
+// credit. A grant is not logged, and the primary debits it by its own rows.
 class SnapshotSpace {
  public:
   using PeerSender = absl::AnyInvocable<void(Replica&, const pb::PeerMessage&)>;
@@ -19,6 +20,13 @@ class SnapshotSpace {
         store_(store),
         replicas_(replicas),
         send_to_peer_(std::move(send_to_peer)) {}
+
+  // On either member. Raises the pin credit as far as the disk allows, or lowers it.
+  void adjust_pin_credit(Replica& replica, const pb::CreditRequest& request);
+  // On a primary whose write a member has refused a pin credit.
+  void schedule_retry(const Replica& replica) { schedule_retry(replica, get_account(replica)); }
+  // Call when a fetch has begun with a copy of the head.
+  void announce_sharing(PairId id);
 
   // For a paired primary. If either has no positive answer yet, a change of the replica follows.
   bool can_write(Replica& replica, ByteRange range);

@@ -91,8 +91,9 @@ std::uint64_t SpaceManager::compute_evictable_physical_bytes() const {
 
 std::uint64_t SpaceManager::compute_unprovisioned_bytes() const {
   const DiskSpace disk = store_.get_disk_space();
-  return subtract_saturating(get_provisioning_limit(disk.capacity_bytes, overcommit_ratio_),
-                             disk.other_reserved_bytes + compute_reserved_bytes());
+  return subtract_saturating(
+      get_provisioning_limit(disk.capacity_bytes, overcommit_ratio_),
+      disk.other_reserved_bytes + compute_reserved_bytes() + store_.get_pin_credit());
 }
 
 std::uint64_t SpaceManager::compute_physical_room() const {
@@ -115,29 +116,17 @@ std::uint64_t SpaceManager::compute_disk_provisioned_bytes() const {
   return disk.other_reserved_bytes + disk.other_overcommitted_bytes + compute_reported_bytes();
 }
 
-// Writes that pin have no logged credit, and rely on the space that is kept here. A disk whose
-// sizes fit keeps no more than they leave, so it has room for every member's whole size.
-std::uint64_t SpaceManager::compute_member_room() const {
-  const DiskSpace disk = store_.get_disk_space();
-  const std::uint64_t provisioned_bytes = compute_disk_provisioned_bytes();
-  std::uint64_t kept_bytes = disk.other_set_aside_bytes + store_.get_set_aside_bytes();
-  if (disk.has_snapshots) kept_bytes += disk.capacity_bytes / 100 * kPinningFloorPercent;
-  if (provisioned_bytes <= disk.capacity_bytes)
-    kept_bytes = std::min(kept_bytes, disk.capacity_bytes - provisioned_bytes);
-  return subtract_saturating(compute_physical_room(), kept_bytes);
-}
-
 std::uint64_t SpaceManager::compute_credit_room(bool is_overcommitted) const {
   const std::uint64_t capacity = store_.get_disk_space().capacity_bytes;
   const bool yields = is_overcommitted && compute_disk_provisioned_bytes() > capacity;
-  return subtract_saturating(compute_member_room(),
+  return subtract_saturating(compute_physical_room(),
                              yields ? capacity / 100 * kEarlierMemberPercent : 0);
 }
 
 std::uint64_t SpaceManager::compute_room_shortage(std::uint64_t percent) const {
   const std::uint64_t capacity = store_.get_disk_space().capacity_bytes;
   if (overcommit_ratio_ == 1 && compute_disk_provisioned_bytes() <= capacity) return 0;
-  return subtract_saturating(capacity / 100 * percent, compute_member_room());
+  return subtract_saturating(capacity / 100 * percent, compute_physical_room());
 }
 
 std::uint64_t SpaceManager::compute_idle_bytes() const {
@@ -154,12 +143,12 @@ void SpaceManager::set_overcommit_ratio(double ratio) {
   update_provisioning_limit();
 }
 
-// After a restart or a lower ratio, a limit that the disk exceeds would stop all writes that pin.
+// The limit keeps the promise that every size can be written. On a disk that exceeds it, after
+// re-mirrors or a lower ratio, it would only stop the writes that pin.
 void SpaceManager::update_provisioning_limit() {
-  const DiskSpace disk = store_.get_disk_space();
-  const bool is_limited = !has_credits_ || (overcommit_ratio_ == 1 &&
-                                            disk.other_reserved_bytes + compute_reserved_bytes() <=
-                                                disk.capacity_bytes);
+  const bool is_limited =
+      !has_credits_ || (overcommit_ratio_ == 1 &&
+                        compute_disk_provisioned_bytes() <= store_.get_disk_space().capacity_bytes);
   if (std::exchange(is_provisioning_limited_, is_limited) == is_limited) return;
   store_.set_provisioning_limited(is_limited);
   schedule_allocations();
@@ -255,7 +244,12 @@ bool SpaceManager::make_room_for_repair(const Replica& replica, ByteRange block)
   const std::optional<std::uint64_t> credit_bytes = store_.get_credit(id);
   bool has_row = false;
   store_.visit_head_rows(id, block, [&](std::uint64_t) { has_row = true; });
-  if (has_row || !credit_bytes) return make_room_for_write(replica, block, /*is_trim=*/false);
+  if (has_row || !credit_bytes) {
+    while (!make_room(store_.compute_newly_pinned_bytes(id, block), id)) {
+      if (!replicas_.get_snapshots().delete_partial_snapshots(id)) return false;
+    }
+    return true;
+  }
   return make_physical_room(kChunkSize, id) &&
          store_.set_credit(id, *credit_bytes + kChunkSize, replica.get_stored().is_overcommitted)
              .ok();
@@ -266,8 +260,13 @@ bool SpaceManager::make_room_for_write(const Replica& replica, ByteRange range, 
   const std::uint64_t pinned_bytes = store_.compute_newly_pinned_bytes(id, range);
   const std::uint64_t uncredited_bytes = store_.compute_uncredited_bytes(id, range, is_trim);
   if (uncredited_bytes > 0 && replica.is_intact()) ++uncredited_write_count_;
-  if (make_room(pinned_bytes, id) &&
-      (uncredited_bytes == 0 || make_physical_room(pinned_bytes + uncredited_bytes, id))) {
+  // Restored credits share what the store had free.
+  const std::uint64_t credited_bytes =
+      std::min({pinned_bytes, pins_.get_credit(id), store_.get_pin_credit()});
+  const std::uint64_t other_bytes = pinned_bytes - credited_bytes;
+  if (make_room(other_bytes, id) &&
+      (uncredited_bytes == 0 || make_physical_room(other_bytes + uncredited_bytes, id))) {
+    pins_.use_credit(id, credited_bytes);
     return true;
   }
   // A partial snapshot shares chunks with the head that the peer's does not, so nobody has set
@@ -320,7 +319,7 @@ bool SpaceManager::try_reserve_rows(PairId id) {
   if (store_.find_replica(id)->is_reserved) return true;
   if (!has_credits_) return try_reserve_replica(id, Eviction::kStandbys);
   const std::uint64_t row_bytes = store_.get_head_row_bytes(id);
-  if (row_bytes > compute_member_room() ||
+  if (row_bytes > compute_physical_room() ||
       !make_physical_room(
           subtract_saturating(row_bytes, store_.find_replica(id)->get_committed_bytes()), id) ||
       !store_.set_credit(id, 0, /*is_overcommitted=*/true).ok()) {
@@ -409,6 +408,7 @@ void SpaceManager::index_replica(const Replica& replica) {
   const PairId id = replica.get_id();
   cached_ids_.erase(id);
   standby_ids_.erase(id);
+  if (!replica.is_member()) pins_.forget_replica(id);
   if (replica.is_cached()) cached_ids_.insert(id);
   if (replica.is_evictable_standby()) standby_ids_.insert(id);
   if (replica.get_stored().is_overcommitted && overcommitted_ids_.insert(id).second &&
@@ -440,6 +440,7 @@ void SpaceManager::end_overcommitments() {
 
 void SpaceManager::forget_replica(PairId id) {
   if (undersized_ids_.erase(id) != 0) store_.mark_request_abandoned();
+  pins_.forget_replica(id);
   volume_healths_.erase(id);
   cached_ids_.erase(id);
   standby_ids_.erase(id);
@@ -481,8 +482,27 @@ Status SpaceManager::admit_copy(const pb::BeginCopy& begin) {
   return {};
 }
 
+// After a large failure, re-mirrors would take the last provisioned bytes of every disk, and stop
+// the writes over snapshot data beside free rows.
 Status SpaceManager::allocate_candidate(const pb::ReplicaRecord& record,
                                         const pb::BeginCopy& begin) {
+  const PairId id(record.config().volume_id());
+  const std::uint64_t size = record.config().size_bytes();
+  const StoredReplica* stored = store_.find_replica(id);
+  const bool takes_last_bytes =
+      has_credits_ && begin.has_remirror() &&
+      (stored == nullptr || !stored->is_reserved || cached_ids_.contains(id)) &&
+      !can_provision(size);
+  BULKHEAD_RETURN_IF_ERROR(reserve_candidate(record, begin));
+  if (takes_last_bytes) {
+    store_.set_credit(id, store_.get_credit(id).value_or(kMaxVolumeSize), /*is_overcommitted=*/true)
+        .IgnoreError();
+  }
+  return {};
+}
+
+Status SpaceManager::reserve_candidate(const pb::ReplicaRecord& record,
+                                       const pb::BeginCopy& begin) {
   const PairId id(record.config().volume_id());
   const std::uint64_t size = record.config().size_bytes();
   if (const StoredReplica* stored = store_.find_replica(id);
@@ -528,7 +548,7 @@ Status SpaceManager::allocate_thin_candidate(const pb::ReplicaRecord& record,
            : 0);
   const std::uint64_t byte_count = std::min(row_bytes + credit_bytes, round_up(size, kChunkSize));
   const std::uint64_t held_bytes = is_new ? 0 : store_.find_replica(id)->get_committed_bytes();
-  if ((!is_size_free && data_bytes > compute_member_room()) ||
+  if ((!is_size_free && data_bytes > compute_physical_room()) ||
       !make_physical_room(subtract_saturating(byte_count, held_bytes), id)) {
     return make_error(StatusCode::kResourceExhausted, "no space for the {} bytes of volume {}",
                       data_bytes, format_volume_id(id));

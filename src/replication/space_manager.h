@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/runtime.h"
+#include "replication/pin_ledger.h"
 #include "replication/replica.h"
 #include "storage/store.h"
 
@@ -44,6 +45,7 @@ class SpaceManager {
 
   // Both return whether the store has the free bytes, and evict caches and standbys for them.
   bool make_room(std::uint64_t byte_count, PairId spared_id = PairId());
+  // This one uses the member's pin credit, so the write must follow at once.
   bool make_room_for_write(const Replica& replica, ByteRange range, bool is_trim);
   // For a change of a member's block that is no write, and so must leave its credit alone.
   bool make_room_for_repair(const Replica& replica, ByteRange block);
@@ -55,6 +57,12 @@ class SpaceManager {
   // From feature level 4, members give up the reservation of their size (docs/space.md).
   void enable_credits();
   [[nodiscard]] bool has_credits() const { return has_credits_; }
+  PinLedger& get_pins() { return pins_; }
+  // What the member could state after a flush.
+  [[nodiscard]] CreditStatement state_credits(const Replica& replica) const {
+    return {replica.get_stored().last_sequence, store_.get_credit(replica.get_id()),
+            pins_.state_credit(replica.get_id())};
+  }
   // Above 1, placement alone limits the provisioned space.
   void set_overcommit_ratio(double ratio);
   [[nodiscard]] double get_overcommit_ratio() const { return overcommit_ratio_; }
@@ -67,7 +75,7 @@ class SpaceManager {
   // Raises a member's credit as far as the disk allows, or lowers it if the request permits that.
   void adjust_credit(const Replica& replica, const pb::CreditRequest& request);
   // The physical space that members may still take, on the whole disk.
-  [[nodiscard]] std::uint64_t compute_member_room() const;
+  [[nodiscard]] std::uint64_t compute_physical_room() const;
   // What the disk lacks for the credit that it has just refused, or 0.
   [[nodiscard]] std::uint64_t get_lacking_credit_bytes() const;
   // What purges should free: that, or what an overcommitted disk lacks for kLowRoomPercent.
@@ -129,14 +137,14 @@ class SpaceManager {
   // The shard's physical space that is neither committed nor stored by a standby.
   [[nodiscard]] std::uint64_t compute_idle_bytes() const;
   void update_provisioning_limit();
+  Status reserve_candidate(const pb::ReplicaRecord& record, const pb::BeginCopy& begin);
   Status create_unreserved_replica(const pb::ReplicaRecord& record);
   Status allocate_thin_candidate(const pb::ReplicaRecord& record, std::uint64_t stored_bytes);
   [[nodiscard]] std::uint64_t compute_evictable_physical_bytes() const;
   // The sum of compute_reported_bytes() over the disk's shards.
   [[nodiscard]] std::uint64_t compute_disk_provisioned_bytes() const;
-  // Both are for the whole disk, as if all caches and standbys were evicted.
+  // For the whole disk, as if all caches and standbys were evicted.
   [[nodiscard]] std::uint64_t compute_unprovisioned_bytes() const;
-  [[nodiscard]] std::uint64_t compute_physical_room() const;
   // Like make_room(), without provisioned space.
   bool make_physical_room(std::uint64_t byte_count, PairId spared_id);
   // Whether the replica's size can be provisioned without leaving snapshots short of space.
@@ -159,6 +167,7 @@ class SpaceManager {
   Runtime& runtime_;
   Store& store_;
   ReplicaTable& replicas_;
+  PinLedger pins_{store_, replicas_};
   std::map<PairId, pb::VolumeConfig> missing_replicas_;
   absl::btree_set<PairId> undersized_ids_;
   absl::btree_set<PairId> cached_ids_;

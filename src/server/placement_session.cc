@@ -122,7 +122,7 @@ void PlacementSession::send_report(std::uint64_t number) {
   report.set_provisioned_bytes(space.compute_reported_bytes());
   report.set_committed_bytes(space.compute_committed_bytes());
   if (space.has_credits()) {
-    report.set_thin_room_bytes(space.compute_member_room());
+    report.set_thin_room_bytes(space.compute_physical_room());
   } else {
     report.set_unwritten_bytes(space.compute_unwritten_bytes());
   }

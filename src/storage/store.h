@@ -215,7 +215,6 @@ struct DiskSpace {
   std::uint64_t other_granted_bytes = 0;    // Free, and kept for a request.
   std::uint64_t other_committed_bytes = 0;  // Physical space that no eviction frees.
   std::uint64_t other_overcommitted_bytes = 0;
-  bool has_snapshots = false;  // On any shard. An origin or a retained image counts as one.
 };
 
 // What one attempt of a volume's operation needs on one shard.
@@ -316,11 +315,18 @@ class Store {
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     return get_capacity() - get_provisioned_bytes() - get_pinned_bytes();
   }
+  // Takes this much of both accounts, like pinned bytes, until it is lowered just before the writes
+  // that pin it. A rise must be within get_free_bytes(). It is not stored.
+  virtual void set_pin_credit(std::uint64_t byte_count) = 0;
+  [[nodiscard]] virtual std::uint64_t get_pin_credit() const = 0;
+  // Whether a snapshot, a clone or a retained image may share rows with the head.
+  [[nodiscard]] virtual bool may_pin_rows(PairId id) const = 0;
   // Without the limit, only the physical space bounds an allocation. It is not stored.
   virtual void set_provisioning_limited(bool is_limited) = 0;
   // The sum of Reservation::get_overcommitted_bytes().
   [[nodiscard]] virtual std::uint64_t get_overcommitted_bytes() const = 0;
-  // The physical space in use: the pinned bytes, and each Reservation::get_committed_bytes().
+  // The physical space in use: the pinned bytes, the pin credit and each
+  // Reservation::get_committed_bytes().
   [[nodiscard]] virtual std::uint64_t get_committed_bytes() const = 0;
   // The rest of the physical space, from which credits come.
   [[nodiscard]] virtual std::uint64_t get_physical_free_bytes() const = 0;

@@ -106,6 +106,8 @@ add_model_controls(resize BUGS UNCONFIRMED_RESIZE ONE_CONFIRMATION)
 
 add_model_test(credits all_records holds HAS_TRIMS=1 HAS_SNAPSHOTS=1 HAS_ROW_LOSS=1)
 add_model_test(credits three_records holds MAX_SEQUENCE=3 HAS_SNAPSHOTS=1 HAS_ROW_LOSS=1)
+add_model_test(credits pins holds IS_PIN_CREDIT=1 HAS_SNAPSHOTS=1)
+add_model_controls(credits MACROS IS_PIN_CREDIT=1 BUGS STATE_RELEASED_CREDIT)
 add_model_test(credits witness fails WITNESS=1)
 add_model_controls(credits BUGS DEBIT_BY_PEER_ROWS VOLATILE_CREDIT RELEASE_ON_UNPAIR RELEASE_ON_SEAL
                    SHRINK_ALONE TRUST_STATEMENT_DURING_SHRINK FORGET_LATER_DEBITS NO_ROW_QUERY

@@ -29,6 +29,11 @@ add_unit_bug_test(skip_startup_check server
 add_unit_bug_test(trust_damaged_log server
                   UnverifiedReplicaTest.NeitherServesNorIsCopiedUntilItsPeerReturns)
 add_unit_bug_test(free_short_trim server CreditTest.ShortTrimIsDebitedAndLongTrimIsNot)
+add_unit_bug_test(debit_by_primary_pins server
+                  PinCreditTest.WriteWaitsForTheRowThatOnlyTheMirrorWouldPin)
+add_unit_bug_test(keep_unshared_rows server PinCreditTest.NextSnapshotSharesTheWrittenRowsAgain)
+add_unit_bug_test(volatile_pin_credit server
+                  PinCreditTest.RestartedMirrorKeepsTheSpaceForTheWriteThatItMissed)
 add_unit_bug_test(keep_reclaimed_rows server
                   EitherMember/FullDiskCreditTest.TrimmedRowsAreFreedForOtherChunks/1)
 add_unit_bug_test(debit_by_primary_rows server

@@ -114,7 +114,6 @@ SpacePool::ProvisionedUsage SpacePool::publish_provisioned_usage(std::size_t ind
     others.reserved_bytes += member.provisioned.reserved_bytes;
     others.claimed_bytes += member.provisioned.claimed_bytes;
     others.overcommitted_bytes += member.provisioned.overcommitted_bytes;
-    others.has_snapshots |= member.provisioned.has_snapshots;
   }
   members_[index].provisioned = usage;
   return others;

@@ -54,15 +54,17 @@ class Catalog {
   // Records are validated against the physical space alone.
   void set_capacity(std::uint64_t capacity) { capacity_ = capacity; }
   [[nodiscard]] std::uint64_t get_committed_bytes() const {
-    return head_bytes_ + lineages_.get_pinned_bytes();
+    return head_bytes_ + lineages_.get_pinned_bytes() + pin_credit_bytes_;
   }
   [[nodiscard]] std::uint64_t get_physical_free_bytes() const {
     return capacity_ - get_committed_bytes();
   }
   void set_provisioned_capacity(std::uint64_t capacity) { provisioned_capacity_ = capacity; }
+  void set_pin_credit(std::uint64_t byte_count) { pin_credit_bytes_ = byte_count; }
+  [[nodiscard]] std::uint64_t get_pin_credit() const { return pin_credit_bytes_; }
   void set_provisioning_limited(bool is_limited) { is_provisioning_limited_ = is_limited; }
   [[nodiscard]] std::uint64_t get_provisioned_and_pinned_bytes() const {
-    return provisioned_bytes_ + lineages_.get_pinned_bytes();
+    return provisioned_bytes_ + lineages_.get_pinned_bytes() + pin_credit_bytes_;
   }
   [[nodiscard]] std::uint64_t get_unprovisioned_bytes() const {
     return is_provisioning_limited_
@@ -114,6 +116,7 @@ class Catalog {
   Geometry geometry_;
   std::uint64_t capacity_;
   std::uint64_t provisioned_capacity_;
+  std::uint64_t pin_credit_bytes_ = 0;
   bool is_provisioning_limited_ = true;
   ChunkTable& table_;
   std::map<PairId, CatalogEntry> replicas_;

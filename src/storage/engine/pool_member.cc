@@ -80,9 +80,7 @@ void PoolMember::publish_provisioned_bytes(std::uint64_t claimed_bytes) {
       index_, {.reserved_bytes = subtract_saturating(
                    state_.catalog.get_provisioned_and_pinned_bytes(), evictable_.byte_count),
                .claimed_bytes = std::max(claimed_bytes, granted_count * kChunkSize),
-               .overcommitted_bytes = state_.catalog.get_overcommitted_bytes(),
-               .has_snapshots = state_.catalog.get_lineages().get_snapshot_count() > 0});
-  disk_space_.has_snapshots = others.has_snapshots;
+               .overcommitted_bytes = state_.catalog.get_overcommitted_bytes()});
   disk_space_.other_overcommitted_bytes = others.overcommitted_bytes;
   disk_space_.other_reserved_bytes = others.reserved_bytes;
   state_.catalog.set_provisioned_capacity(subtract_saturating(

@@ -82,7 +82,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
 
   [[nodiscard]] NodeId get_node_id() const override { return state_->superblock.node_id; }
   [[nodiscard]] std::uint64_t get_capacity() const override {
-    return catalog_.get_provisioned_and_pinned_bytes() + catalog_.get_free_bytes();
+    return get_provisioned_bytes() + get_pinned_bytes() + catalog_.get_free_bytes();
   }
   [[nodiscard]] std::uint64_t get_nominal_capacity() const override {
     return state_->superblock.get_nominal_capacity();
@@ -118,10 +118,19 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     return pool_member_ ? pool_member_->publish_demand(id, demand) : 0;
   }
   [[nodiscard]] DiskSpace get_disk_space() const override {
-    DiskSpace disk =
-        pool_member_ ? pool_member_->get_disk_space() : DiskSpace{get_nominal_capacity()};
-    disk.has_snapshots |= catalog_.get_lineages().get_snapshot_count() > 0;
-    return disk;
+    return pool_member_ ? pool_member_->get_disk_space() : DiskSpace{get_nominal_capacity()};
+  }
+  void set_pin_credit(std::uint64_t byte_count) override {
+    const bool is_rise = byte_count > get_pin_credit();
+    BULKHEAD_CHECK(byte_count <= get_pin_credit() + get_free_bytes(), "byte_count={}", byte_count);
+    catalog_.set_pin_credit(byte_count);
+    if (!pool_member_ || !is_rise) return;
+    pool_member_->update_request();
+    pool_member_->publish_provisioned_bytes(/*claimed_bytes=*/0);
+  }
+  [[nodiscard]] std::uint64_t get_pin_credit() const override { return catalog_.get_pin_credit(); }
+  [[nodiscard]] bool may_pin_rows(PairId id) const override {
+    return catalog_.get_replica(id).lineage->get_images().size() > 1;
   }
   void set_provisioning_limited(bool is_limited) override {
     catalog_.set_provisioning_limited(is_limited);

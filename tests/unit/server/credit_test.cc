@@ -217,6 +217,105 @@ TEST_F(CreditTest, WaitForTheSpaceThatARetainedImagePinsIsReported) {
   EXPECT_FALSE(servers[0].snapshot_usage.is_waiting_for_space());
 }
 
+class PinCreditTest : public CreditTest {
+ protected:
+  void SetUp() override { write_chunks(0, 40, 'a'); }
+
+  void create_snapshot(std::uint64_t id) {
+    config.add_operations()->mutable_snapshot()->set_snapshot_id(id);
+    publish_config({0, 1});
+    ASSERT_TRUE(
+        world.run_until([&] { return get_store(1).list_snapshots(kVolumeId).size() == id; }, 5s));
+    config.clear_operations();
+    publish_config({0, 1});
+  }
+  void take_free_space(std::size_t index) {
+    pb::ReplicaRecord record;
+    record.mutable_config()->set_volume_id(kFillerId);
+    record.set_is_staged_origin(true);
+    Store& store = get_store(index);
+    ASSERT_TRUE(
+        store.create_replica(kFillerId, store.get_free_bytes(), record.SerializeAsString()).ok());
+  }
+  void expect_wait_within_the_pair(std::uint64_t chunk_index) {
+    const std::uint64_t pairing_id = find_replica(1)->get_pairing_id();
+    const PendingWrite write = start_write(volume_, get_block(chunk_index), 'w');
+    world.run_for(2s);
+    EXPECT_FALSE(write->has_value());
+    EXPECT_TRUE(find_replica(1)->is_paired() && find_replica(1)->get_pairing_id() == pairing_id);
+    EXPECT_TRUE(servers[0].snapshot_usage.is_waiting_for_space());
+    get_store(1).delete_replica(kFillerId);
+    world.run_for(2s);
+    EXPECT_EQ(*write, Status());
+  }
+};
+
+TEST_F(PinCreditTest, IsFetchedAheadAndReturnedWhenIdle) {
+  create_snapshot(1);
+  const std::uint64_t awaited_count = get_node(0).get_credits().get_awaited_request_count();
+  write_chunks(0, 40, 'b');
+  EXPECT_LE(get_node(0).get_credits().get_awaited_request_count() - awaited_count, 8);
+  world.run_for(4s);
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_EQ(get_store(index).get_pin_credit(), 0);
+    EXPECT_EQ(get_store(index).get_pinned_bytes(), 40 * kChunkSize);
+  }
+  const std::uint64_t request_count = get_node(0).get_credits().get_request_count();
+  write_chunks(0, 40, 'c');
+  EXPECT_EQ(get_node(0).get_credits().get_request_count(), request_count);
+}
+
+TEST_F(PinCreditTest, WriteWaitsForTheRowThatOnlyTheMirrorWouldPin) {
+  ASSERT_TRUE(get_node(1).get_replicas().get_images().retain_replica(*find_replica(1), 0).ok());
+  // An image is retained only outside a pairing.
+  get_node(1).get_replicas().unpair_replica(*find_replica(1));
+  world.run_for(2s);
+  ASSERT_EQ(list_images(1).size(), 1);
+  take_free_space(1);
+  write_chunks(50, 2, 'b');
+  expect_wait_within_the_pair(0);
+}
+
+TEST_F(PinCreditTest, NextSnapshotSharesTheWrittenRowsAgain) {
+  create_snapshot(1);
+  write_chunks(0, 1, 'b');
+  create_snapshot(2);
+  world.run_for(4s);
+  take_free_space(1);
+  expect_wait_within_the_pair(0);
+}
+
+TEST_F(PinCreditTest, WriteToATrimmedChunkNeedsNone) {
+  create_snapshot(1);
+  volume_.write_zeros({0, 8 * kChunkSize}, [](const Status&) {});
+  world.run_for(4s);
+  take_free_space(1);
+  write_chunks(0, 8, 'b');
+  expect_wait_within_the_pair(8);
+}
+
+TEST_F(PinCreditTest, RestartedMirrorKeepsTheSpaceForTheWriteThatItMissed) {
+  create_snapshot(1);
+  write_chunks(0, 1, 'b');
+  const PendingWrite write = strand_write(volume_, get_block(1), 'b');
+  ASSERT_EQ(find_replica(0)->get_stored().uncommitted_writes.size(), 1);
+  restart_server(1);
+  take_free_space(1);
+  world.get_fabric().heal();
+  EXPECT_TRUE(world.run_until([&] { return find_replica(1)->is_paired(); }, 20s));
+  EXPECT_EQ(get_store(1).get_pinned_bytes(), 2 * kChunkSize);
+}
+
+TEST_F(PinCreditTest, RemirrorLeavesTheLastProvisionedBytesToWritesThatPin) {
+  ASSERT_TRUE(get_store(2).create_replica(kFillerId, 3 * kThinSize, "", kMiB).ok());
+  promote_copy(/*may_overcommit=*/false);
+  ASSERT_TRUE(find_replica(2)->is_paired());
+  ASSERT_TRUE(get_node(2).get_replicas().get_images().retain_replica(*find_replica(2), 0).ok());
+  get_node(2).get_replicas().unpair_replica(*find_replica(2));
+  write_chunks(0, 40, 'b');
+  EXPECT_EQ(get_store(2).get_pinned_bytes(), 40 * kChunkSize);
+}
+
 class ThinPromotionTest : public CreditTest {
  protected:
   // Node 2 gets a standby, and a member that leaves no provisioned space and stores nothing.

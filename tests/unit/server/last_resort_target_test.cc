@@ -864,6 +864,41 @@ TEST_F(UnidentifiedBlockTest, StandbyWithoutTheSpaceForAnImageRefusesTheMarker) 
   EXPECT_EQ(read_image_block(2), 'a');
 }
 
+// Node 1 keeps an outdated block. Its last copy is on node 2, which does not return.
+class LostForGoodTest : public LastResortTargetTest {
+ protected:
+  LostForGoodTest() : LastResortTargetTest(FeatureLevel::kLevel4) {}
+
+  void SetUp() override {
+    LastResortTargetTest::SetUp();
+    kill_server(1);
+    remirror(0, 2);
+    ASSERT_TRUE(write_value(writer_, kFirstBlock, 'b'));
+    world.run_for(10s);
+    kill_server(2);
+    corrupt_blocks(0, 'b');
+    start_read(writer_, kFirstBlock);
+    start_server(1);
+    world.run_for(2s);
+    config.set_retained_node_id(servers[1].member.node_id());
+    commit_epoch(0, 2, {0, 1});
+    config.clear_retained_node_id();
+    commit_epoch(0, 2, {0, 1});
+    absent_former_indexes = {2};
+    remirror(0, 1);
+    ASSERT_EQ(list_images(1).size(), 1);
+  }
+};
+
+TEST_F(LostForGoodTest, ImageIsReleasedOnceTheServerWithTheBlockIsRemoved) {
+  world.run_for(15min);
+  ASSERT_EQ(list_images(1).size(), 1);
+  absent_former_indexes.clear();
+  world.run_for(2min);
+  EXPECT_TRUE(list_images(1).empty());
+  EXPECT_EQ(find_replica(0)->get_bad_block_count(), 1);
+}
+
 // The restart of the source makes it send the whole chunk, in pieces.
 TEST_F(LastResortTargetTest, CopyThatStopsInsideAChunkLeavesItsLastBlock) {
   constexpr ByteRange kLastBlock{kChunkSize - kBlockSize, kBlockSize};

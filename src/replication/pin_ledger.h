@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "replication/replica.h"
+
+namespace bulkhead {
+
+class ReplicaTable;
+
+// The space that each member holds for the rows that its next writes may pin ("Snapshots" in
+// docs/space.md). A pin credit lasts until the member pairs again, also across a restart.
+class PinLedger {
+ public:
+  PinLedger(Store& store, ReplicaTable& replicas) : store_(store), replicas_(replicas) {}
+
+  [[nodiscard]] std::uint64_t get_credit(PairId id) const;
+  // For a CreditStatement. No value if the member has none, and needs none.
+  [[nodiscard]] std::optional<std::uint64_t> state_credit(PairId id) const;
+  // Logs it. A rise must be within Store::get_free_bytes().
+  void set_credit(Replica& replica, std::uint64_t byte_count);
+  // Call just before a write that pins `byte_count` bytes. It makes that much of the credit free.
+  void use_credit(PairId id, std::uint64_t byte_count);
+  // After a restart. The record does not say what is left, so the disk may have less.
+  void restore_credit(const Replica& replica);
+  void forget_replica(PairId id);
+
+ private:
+  Store& store_;
+  ReplicaTable& replicas_;
+  absl::flat_hash_map<PairId, std::uint64_t> credits_;
+  std::uint64_t total_bytes_ = 0;  // Above the store's figure only while credits are restored ones.
+};
+
+}  // namespace bulkhead
