@@ -36,7 +36,9 @@ std::uint64_t compute_standby_room(
   return subtract_saturating(room, used_bytes);
 }
 
+// The members' credits are such a margin already.
 std::uint64_t get_start_margin(const Node& node) {
+  if (node.space.can_overcommit()) return kMinStandbyBytes;
   return std::max(kMinStandbyBytes, node.space.get_physical_capacity() / kStartMarginDivisor);
 }
 
