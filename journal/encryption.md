@@ -41,6 +41,7 @@ and rewrapping would hand over the data key of the source.
   unknown fields, so every such detach would have failed. No test showed it. The key has its own path now.
 - The largest config grew to 3,292 bytes, and a replica's record holds 3,250. Only the controller admitted tenant names of 255 bytes, and the API 63, so an encrypted volume's must have at most 63.
 - Adding a key to the key file locked its directory, which `dev up` had locked already, so every `dev up` hung. Only `encryption rotate` takes that lock now.
+- The agent first refused to start unless it could store its new key, so an upgrade on a host with a full disk would have stopped its plaintext volumes. Now only the call for the public key fails.
 - `volume hand-back` repeats the attach call to refresh the agent, which would have tied a running guest to the key service. For an encrypted volume the agent asks the zone first.
 
 ## Verification
@@ -49,3 +50,6 @@ and rewrapping would hand over the data key of the source.
   This was run by hand. The tests in CI decrypt an export with OpenSSL.
 - A ublk device on an encrypted volume was read, and written after a restart of its agent, by hand in the same kind of guest.
 - `test_vault.py` passed against Vault 2.0.1 with `BULKHEAD_VAULT`, in a network namespace with only loopback. CI uses a mock. TLS, the manual's policy and a sealed Vault were tried by hand.
+- With that Vault paused and 400 callers attaching an encrypted volume, calls on plaintext volumes had a median of 30 ms and a p99 of 66 ms, against 21 and 44 ms before
+  (200 calls, each on a new connection, at a load average above 100). Half of the attaches were shed, and the others got 503 by their deadline.
+- A run of the independent checker with every second volume encrypted (seed 12, 7 minutes, 137,000 requests, three losses of etcd) found no violation.

@@ -44,7 +44,6 @@ class AttachmentTable {
   void remove(const std::string& volume_id, std::optional<std::uint64_t> attachment_number,
               absl::AnyInvocable<void(Result<bool>)> on_done);
   [[nodiscard]] std::vector<ExportedVolume> list() const;
-  [[nodiscard]] const SealingKey& get_sealing_key() const { return sealing_key_; }
   // Before the process exits: stores what has changed, and blocks briefly to settle the volumes.
   void stop_exports();
   // Instead of stop_exports(): keeps the connections and their requests for the next process.

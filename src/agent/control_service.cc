@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include "agent/agent_key.h"
 #include "agent/exported_volume_json.h"
 #include "client/attachment_document.h"
 #include "ublk/kernel_driver.h"
@@ -77,7 +76,7 @@ Result<bool> can_resize_ublk_device() {
   return (features & ublk::kUpdateSizeFeature) != 0;
 }
 
-void handle_request(AttachmentTable& table, const AgentIdentity& identity,
+void handle_request(AttachmentTable& table, AgentKey& key, const AgentIdentity& identity,
                     const nlohmann::json& credential_paths, const HttpRequest& request,
                     HttpResponder respond) {
   const Result<HttpTarget> target = parse_target(request.target);
@@ -90,8 +89,7 @@ void handle_request(AttachmentTable& table, const AgentIdentity& identity,
   };
   if (is_call("GET", {"v1", "host"})) return respond(make_response(200, identity));
   if (is_call("GET", {"v1", "public-key"})) {
-    return respond(
-        make_response(200, {{"public_key", table.get_sealing_key().format_public_key()}}));
+    return make_replier<std::string>("public_key", std::move(respond))(key.publish_public_key());
   }
   if (is_call("GET", {"v1", "credentials"})) return respond(make_response(200, credential_paths));
   if (is_call("GET", {"v1", "protocols", "ublk"})) {
@@ -104,7 +102,7 @@ void handle_request(AttachmentTable& table, const AgentIdentity& identity,
     auto reply = make_replier<ExportedVolume>("attachment", std::move(respond));
     const auto protocol = parse_protocol(*target);
     if (!protocol.ok()) return reply(protocol.status());
-    const auto attachment = parse_own_attachment(request.body, identity, table.get_sealing_key());
+    const auto attachment = parse_own_attachment(request.body, identity, key.get_sealing_key());
     return attachment.ok() ? table.add(*attachment, *protocol, std::move(reply))
                            : reply(attachment.status());
   }
@@ -131,13 +129,13 @@ HttpResponse make_control_error(int status, const std::string& cause) {
   return make_response(status, {{"error", cause}});
 }
 
-HttpHandler make_control_handler(AttachmentTable& table, AgentIdentity identity,
+HttpHandler make_control_handler(AttachmentTable& table, AgentKey& key, AgentIdentity identity,
                                  const TlsFiles& credentials) {
   const nlohmann::json paths = TlsFiles{absolute(credentials.ca), absolute(credentials.certificate),
                                         absolute(credentials.key)};
-  return [&table, identity = std::move(identity), paths](const HttpRequest& request,
-                                                         HttpResponder respond) {
-    handle_request(table, identity, paths, request, std::move(respond));
+  return [&table, &key, identity = std::move(identity), paths](const HttpRequest& request,
+                                                               HttpResponder respond) {
+    handle_request(table, key, identity, paths, request, std::move(respond));
   };
 }
 

@@ -111,8 +111,7 @@ Status run_agent(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(
       agent_id, load_agent_id(state_directory, read_file("/etc/machine-id").value_or(""),
                               !attachments.empty()));
-  BULKHEAD_ASSIGN_OR_RETURN(sealing_key,
-                            load_agent_key(state_directory, agent_id, !attachments.empty()));
+  AgentKey key(state_directory, agent_id, !attachments.empty());
 
   std::vector<IoContext> contexts;
   for (std::int64_t index = 0; index < thread_count; ++index) {
@@ -120,7 +119,7 @@ Status run_agent(const std::filesystem::path& config_path) {
     contexts.push_back(std::move(context));
   }
   AttachmentTable table(daemon->get_loop(), std::move(store), socket_directory, std::move(contexts),
-                        sealing_key);
+                        key.get_sealing_key());
   // After any earlier failure, the connections stay in the store for the next attempt.
   BULKHEAD_ASSIGN_OR_RETURN(inherited_payloads,
                             restore_exports(table, attachments, inherited_descriptors));
@@ -131,7 +130,7 @@ Status run_agent(const std::filesystem::path& config_path) {
                   {.address = make_unix_address(socket_directory / "control.sock"),
                    .max_body_size = 4 * kMiB,  // An attachment with kMaxSegmentCount segments.
                    .make_error_response = make_control_error},
-                  make_control_handler(table, {daemon->get_name(), agent_id},
+                  make_control_handler(table, key, {daemon->get_name(), agent_id},
                                        daemon->get_tls()->get_files())));
   spdlog::info("listening on {} with {} attachments", server->get_address(), table.list().size());
   daemon->run();

@@ -271,8 +271,13 @@ def test_only_the_addressed_agent_opens_an_attachment(start_cluster):
         assert api.send("POST", "/v1/zones/a/volumes/db/attach", own | body).status == status
 
     # Without its key, the agent serves the plaintext volume, and the other after a new attach.
+    key_path = cluster.get_process("agent-1").data_directory / "agent.key"
+    key_path.chmod(0o644)
+    cluster.restart_processes("agent-1")
+    assert [entry["name"] for entry in list_attachments(cluster)] == ["plain"]
+    assert "agent.key" in cluster.cli.run_failing("volume", "attach", "db")
     cluster.stop_processes("agent-1")
-    (cluster.get_process("agent-1").data_directory / "agent.key").unlink()
+    key_path.unlink()
     cluster.start_processes("agent-1")
     assert [entry["name"] for entry in list_attachments(cluster)] == ["plain"]
     assert read_volume(cluster, "db") == IMAGE
