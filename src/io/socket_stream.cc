@@ -14,8 +14,10 @@ namespace {
 // Smaller writes are copied, which costs less than a slice or a TLS record of their own.
 constexpr std::size_t kMinSharedWriteSize = kKiB;
 constexpr std::size_t kMinSharedTlsWriteSize = TlsSession::kMaxRecordSize;
-// A unit that lacks at least this much is received in place.
+// A unit that lacks at least this much bypasses the ring's small buffers. Plaintext is received in
+// place, and ciphertext in a larger buffer, which takes fewer system calls and acknowledgements.
 constexpr std::size_t kMinDirectReceiveSize = 32 * kKiB;
+constexpr std::size_t kCiphertextReceiveSize = 256 * kKiB;
 constexpr std::size_t kMaxSendSliceCount = 256;
 // The kernel copies an iteration's sends one by one. Those without a block go first, because many
 // requests may wait for a confirmation or an acknowledgement (journal/confirmation-latency.md).
@@ -173,20 +175,9 @@ void SocketStream::resume_reading() {
 
 void SocketStream::start_receive() {
   if (receive_id_ != 0 || has_input_ended_) return;
-  Ring& ring = loop_.get_ring();
-  const std::span<std::uint8_t> missing = assembler_.get_missing_bytes();
-  if (!tls_ && state_ == State::kOpen && missing.size() >= kMinDirectReceiveSize) {
-    receive_id_ = ring.start_operation(
-        [&](io_uring_sqe* entry) {
-          io_uring_prep_recv(entry, socket_.get(), missing.data(), missing.size(), MSG_WAITALL);
-        },
-        [self = shared_from_this()](int result, std::uint32_t) {
-          self->assembler_.mark_filled(std::max(result, 0));
-          self->handle_receive(result);
-        });
-    return;
-  }
-  receive_id_ = ring.start_receive(
+  if (state_ == State::kOpen && assembler_.get_missing_bytes().size() >= kMinDirectReceiveSize)
+    return start_direct_receive();
+  receive_id_ = loop_.get_ring().start_receive(
       socket_.get(), has_more_input_, [self = shared_from_this()](int result, std::uint32_t flags) {
         EventLoop& loop = self->loop_;
         self->received_ = loop.get_ring().take_received_bytes(result, flags, loop.get_time());
@@ -198,6 +189,22 @@ void SocketStream::start_receive() {
           result = size < 0 ? -errno : static_cast<int>(size);
           self->received_ = trim_receive_buffer(buffer, std::max(result, 0));
         }
+        self->handle_receive(result);
+      });
+}
+
+void SocketStream::start_direct_receive() {
+  const Buffer ciphertext = Buffer::allocate(tls_ ? kCiphertextReceiveSize : 0);
+  const std::span<std::uint8_t> target =
+      tls_ ? ciphertext.as_span() : assembler_.get_missing_bytes();
+  receive_id_ = loop_.get_ring().start_operation(
+      [&](io_uring_sqe* entry) {
+        io_uring_prep_recv(entry, socket_.get(), target.data(), target.size(),
+                           tls_ ? 0 : MSG_WAITALL);
+      },
+      [self = shared_from_this(), ciphertext](int result, std::uint32_t) {
+        if (result > 0 && ciphertext.empty()) self->assembler_.mark_filled(result);
+        if (result > 0 && !ciphertext.empty()) self->received_ = ciphertext.slice(0, result);
         self->handle_receive(result);
       });
 }

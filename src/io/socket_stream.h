@@ -80,6 +80,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   void finish_connecting();
 
   void start_receive();
+  void start_direct_receive();
   [[nodiscard]] bool is_anonymous_caller() const;
   void handle_receive(int result);
   void process_receive(int result);

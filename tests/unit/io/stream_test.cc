@@ -116,6 +116,28 @@ TEST_P(TransportTest, DeliversEverythingInExactUnitsBeforeOrderlyClose) {
   EXPECT_EQ(server_->unit_count, 64);
 }
 
+TEST_P(TransportTest, ReaderMayPauseAfterEachLargeUnitAndGetsNoPartialOne) {
+  constexpr std::size_t kUnitSize = 100'001;  // One receive of ciphertext holds several.
+  constexpr std::size_t kUnitCount = 20;
+  server_->stream->set_read_size(kUnitSize);
+  server_->stream->set_handlers(
+      {.on_data =
+           [&](const Buffer& unit) {
+             server_->received += unit.as_string_view();
+             server_->stream->pause_reading();
+           },
+       .on_closed = [&](const Status& status) { server_->close_status = status; }});
+  client_->stream->write(Buffer::copy_from(text_.substr(0, kUnitCount * kUnitSize + 1000)));
+  client_->stream->close_after_flush();
+  for (std::size_t count = 1; count <= kUnitCount; ++count) {
+    ASSERT_TRUE(run_until([&] { return server_->received.size() >= count * kUnitSize; }));
+    ASSERT_EQ(server_->received.size(), count * kUnitSize);
+    server_->stream->resume_reading();
+  }
+  EXPECT_TRUE(wait_for_close(*server_).ok());
+  EXPECT_TRUE(server_->received == text_.substr(0, kUnitCount * kUnitSize));
+}
+
 TEST_P(TransportTest, PausedReaderHoldsBackTheWriter) {
   server_->stream->pause_reading();
   client_->stream->write(Buffer::copy_from(text_));
