@@ -106,7 +106,7 @@ def run_server_loss_episode(testbed: Testbed, generator: random.Random) -> None:
 
 
 def run_standby_episode(testbed: Testbed, generator: random.Random) -> None:
-    """Adds unchecked data to a volume until it gets a standby, and then loses its members."""
+    """Adds unchecked data to a volume so that a full copy shows, and loses its members."""
     volume = testbed.volumes[0]
     testbed.record.fault_names.append("standby")
     size_bytes = volume.size_bytes + STANDBY_BYTES
@@ -121,10 +121,8 @@ def run_standby_episode(testbed: Testbed, generator: random.Random) -> None:
         return testbed.cluster.run_client("recovery", "status", "--zone", ZONE)
 
     def has_current_standby() -> bool:
-        """No field says so, but the grant of a standby falls once it has caught up."""
-        time.sleep(1)
-        status = get_status()
-        return bool(status["standby_count"] and 0 < status["granted_bytes_per_second"] < 16 * MIB)
+        standby = testbed.cluster.run_client("volume", "show", volume.id)["standby_status"]
+        return standby is not None and standby["state"] == "current"
 
     for _ in range(2):
         wait_until(has_current_standby, STANDBY_TIMEOUT_SECONDS, "a current standby")

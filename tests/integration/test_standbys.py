@@ -2,8 +2,11 @@
 
 import time
 
+import pytest
+
 from harness import KIB, MIB, connect_nbd, generate_data, wait_until, write_range
 from harness.api import Api
+from harness.metrics import read_metrics
 from harness.placement import disable_optional_copies, limit_placement
 
 
@@ -43,6 +46,44 @@ def test_reserved_standby_is_charged_promoted_and_replaced(cluster):
     assert {recovered["primary"], recovered["mirror"]} == {volume["mirror"], standby}
     wait_until(lambda: cluster.get_volume("volume")["standby_server"] not in (None, standby),
                "the last server has the next standby")
+    assert read_range(handle, len(data)) == data
+
+
+def wait_for_standby_state(cluster, name, state):
+    def get_volume_in_state():
+        volume = cluster.get_volume(name)
+        return (volume["standby_status"] or {}).get("state") == state and volume
+
+    return wait_until(get_volume_in_state, f"the standby of {name} is {state}", 60)
+
+
+@pytest.mark.parametrize("role", ["primary", "mirror"])
+def test_small_volume_gets_a_standby_that_follows_its_writes(start_cluster, role):
+    cluster = start_cluster(metrics=True)
+    cluster.create_volume("db", 4 * MIB)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, generate_data(4 * KIB))
+    volume = wait_for_standby_state(cluster, "db", "current")
+    wait_until(lambda: cluster.get_volume("db")["standby_status"]["is_consistent"],
+               "the standby has a consistent prefix")
+
+    cluster.set_budget("0")
+    wait_until(lambda: cluster.get_recovery_status()["granted_bytes_per_second"] == 0,
+               "the grant is taken back")
+    data = generate_data(4 * MIB, seed=1)
+    write_range(handle, data)
+    wait_for_standby_state(cluster, "db", "lagging")
+    assert "Its standby on" in cluster.cli.run_text("volume", "explain", "db")
+    cluster.set_budget("20%")
+    wait_for_standby_state(cluster, "db", "current")
+    metrics = [read_metrics(cluster, volume[member]) for member in ("primary", "mirror")]
+    assert sum(values["server_streamed_bytes_total"] for values in metrics) > 0
+
+    cluster.kill_processes(volume[role])
+    write_range(handle, data[:4 * KIB])
+    recovered = cluster.wait_for_health("db", excluded_server=volume[role])
+    assert recovered["mirror"] == volume["standby_server"]
+    cluster.kill_processes(recovered["primary"])
     assert read_range(handle, len(data)) == data
 
 

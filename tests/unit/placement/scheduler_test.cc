@@ -390,6 +390,71 @@ TEST_F(BudgetTest, BudgetTooSmallForStandingRatesIsStillABound) {
   EXPECT_GT(exchange_grants(16 * kKiB).rejoin, 0);
 }
 
+// Node 0 is the source of 200 standbys, and its budget has the smallest grant for 30 of them.
+class ManyStreamsTest : public SchedulerTest {
+ protected:
+  static constexpr int kStandbyCount = 200;
+
+  void SetUp() override {
+    SchedulerTest::SetUp();
+    scheduler_.set_settings({.budget = {.is_fraction = false, .value = 4.0 * kMiB}}, now_);
+    for (const NodeIndex index : {0, 1}) {
+      for (int id = 1; id <= kStandbyCount; ++id) {
+        pb::ReplicaReport& replica = *reports_[index].mutable_inventory()->add_replicas();
+        replica.set_volume_id(id);
+        replica.set_size_bytes(kMiB);
+        replica.set_stored_bytes(kMiB);
+        replica.set_is_primary(index == 0);
+        replica.set_peer_node_id(2 - index);
+      }
+    }
+    run_streams(seconds(60));
+  }
+
+  // Each granted standby is current at once, except that of `lagging_id_`.
+  void run_streams(Duration duration) {
+    for (const Time end = now_ + duration; now_ < end; run_for(milliseconds(100))) {
+      grants_ = scheduler_.issue_grants(0, 1, now_);
+      reports_[0].set_applied_grants_number(grants_.number());
+      reports_[0].clear_copies();
+      for (const pb::CopyGrant& grant : grants_.copies()) {
+        const bool is_lagging = grant.volume_id() == lagging_id_;
+        pb::CopyReport& copy = *reports_[0].add_copies();
+        copy.set_volume_id(grant.volume_id());
+        copy.set_target_node_id(grant.target().node_id());
+        copy.set_is_listed(true);
+        copy.set_state(pb::CopyReport::CAUGHT_UP);
+        copy.set_stream_state(is_lagging ? pb::CopyReport::LAGGING : pb::CopyReport::CURRENT);
+        copy.set_written_bytes_per_second(is_lagging ? 512 * kKiB : 0);
+      }
+    }
+  }
+
+  [[nodiscard]] std::uint64_t sum_rates() const {
+    std::uint64_t rate = 0;
+    for (const pb::CopyGrant& grant : grants_.copies()) rate += grant.bytes_per_second();
+    return rate;
+  }
+
+  pb::Grants grants_;
+  std::uint64_t lagging_id_ = 0;
+};
+
+TEST_F(ManyStreamsTest, CurrentStreamsShareTheGrantsOfTheirSource) {
+  EXPECT_EQ(grants_.copies_size(), kStandbyCount);
+  EXPECT_EQ(scheduler_.get_queue().get_demand().current_standby_count, kStandbyCount);
+  EXPECT_GT(sum_rates(), 0);
+  EXPECT_LT(sum_rates(), 256 * kKiB);
+}
+
+TEST_F(ManyStreamsTest, StreamWithoutAGrantOfItsOwnGetsOneWhenItLags) {
+  lagging_id_ =
+      std::ranges::find(grants_.copies(), 0, &pb::CopyGrant::bytes_per_second)->volume_id();
+  run_streams(milliseconds(500));
+  EXPECT_GE(sum_rates(), kMiB);
+  EXPECT_EQ(scheduler_.get_queue().get_demand().current_standby_count, kStandbyCount - 1);
+}
+
 class SharedRackTest : public SchedulerTest {
  protected:
   void SetUp() override {
