@@ -240,7 +240,9 @@ void CopySource::run_step() {
     schedule_step(kPollInterval);
   }
   if (state_ == State::kIdle) begin_copy(replica);
-  if (state_ >= State::kCopying && state_ <= State::kSealed && !is_streaming()) send_data();
+  if (state_ >= State::kCopying && state_ <= State::kSealed &&
+      !(stream_ && stream_->is_blocking_passes()))
+    send_data();
   if (state_ == State::kCopying) update_stream(replica);
   if (state_ == State::kCopying) throttle_writer(replica);
   if (state_ == State::kCopying && should_seal(replica) && !search_next_marked_block() &&

@@ -45,6 +45,11 @@ class StandbyStream final : public WriteObserver {
   [[nodiscard]] bool has_unsent_writes() const;
   void stop();
 
+  // Whether passes have to wait. While the pair is broken, no stream could restore the consistent
+  // prefix that they would end, and the standby is the next thing to be promoted.
+  [[nodiscard]] bool is_blocking_passes() const {
+    return state_ == State::kSending || (sent_position_ && !replica_.is_paired());
+  }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] std::uint64_t get_queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_; }

@@ -43,6 +43,7 @@ def test_spread_group_yields_only_to_a_writer_and_is_then_repaired(cluster):
 
 
 def test_check_stop_refuses_the_last_live_copy_and_a_long_stall(cluster):
+    cluster.disable_standbys()
     volume = cluster.create_volume("volume", 16 * MIB)
     write_range(connect_nbd(cluster.attach_volume("volume")), generate_data(16 * MIB))
     api = Api.load(cluster.config_path)

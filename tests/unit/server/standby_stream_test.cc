@@ -145,6 +145,20 @@ TEST_F(StandbyStreamTest, PrefixOutlastsBothMembersAndARestart) {
   EXPECT_TRUE(read_replica(2) == content);
 }
 
+TEST_F(StandbyStreamTest, PrefixOutlastsTheLossOfOneMemberAfterTheOther) {
+  start_standby();
+  write_blocks(5, 'b');
+  start_write(*volume, {kMiB, kBlockSize}, 'c');
+  kill_server(1);
+  ASSERT_TRUE(world.run_until([&] { return !find_replica(0)->is_paired(); }, 10s));
+  world.run_for(2s);
+  EXPECT_TRUE(get_prefix());
+  start_server(1);
+  ASSERT_TRUE(write_value(*volume, {0, kBlockSize}, 'd'));
+  EXPECT_TRUE(wait_until_current());
+  EXPECT_TRUE(read_replica(2) == read_replica(0));
+}
+
 TEST_F(StandbyStreamTest, PassEndsThePrefixUntilTheNextStream) {
   start_standby();
   clear_grants();

@@ -1,0 +1,51 @@
+# Standbys that follow the write stream
+
+## The problem
+
+A standby was kept current by passes: the source marked each write's blocks dirty, read them back from its disk, and sent them one run at a time. Under saturating writes the passes
+yielded and the standby fell behind. When the load ended, they caught up at full speed, because a database at depth 1 builds no queue to yield to. On four servers that share a disk, its
+commits fell from 2,170 to 95 a second, with a p99 of 43 ms. That cost was the reason for giving standbys only to large, recently written volumes, while the loss of a domain needs one for every volume.
+
+## The stream
+
+The source keeps each write in memory until it is committed, and sends batches within the running copy. They are `CopyData` messages, so the copy's ownership, order, window and restart
+apply unchanged, and whatever the stream cannot send simply becomes dirty.
+
+**The first plan began a stream only when no chunk was dirty.** Under a steady writer that moment never comes, because a pass's read takes longer than the gap between two writes. The source therefore
+queues writes beside the last pass. That pass reads content that is newer than the start of the queue, and three rules follow. The model `spec/stream.pml` fails without each of them.
+
+| Rule | Without it |
+|---|---|
+| The last pass raises the watermark only to the start of the queue | The watermark covers writes that were never sent |
+| That pass sends a freed chunk with the last sequence number as its version | A queued trim that is never committed leaves a chunk that looks clean |
+| A batch installs no version below the last one that a pass may have installed | An old write hides a newer, uncommitted one in the same chunk |
+
+**A wrong guess:** that a stream could simply return to passes when the pair breaks. The pass then sent the one uncommitted write, which ended the consistent prefix, and no stream could begin again without
+the peer. Losing the members a few milliseconds apart thus left a standby that could not be promoted. Passes now wait while the pair is broken. A re-mirror still ends the prefix, from its first piece to its cutover.
+
+The position is logged twice with each batch, in the same log write: an upper bound before the data, and the position after it. A crash can keep any prefix of the records, so one record could not be both.
+
+## Its rate
+
+A grant for each volume cannot follow a burst, and the smallest one costs 68 KiB/s of the budget for each standby.
+
+| Option | Result |
+|---|---|
+| A new kind of grant for each server, planned like a rejoin's | Not built. It needs its own rule to yield to waiting writers, and each change of it plans the whole zone again |
+| The streams of a shard share the sum of their grants | Chosen. The ledger, the priorities and P4 are unchanged. Placement gives a current stream no rate once the shard's others have enough to spare, so a budget with room for 30 of the smallest grants keeps 200 standbys current |
+
+The shared bucket sends only what it already holds. A copy's pacer pays first and sends later, which is safe for one message, but many streams could then send their paid messages at once.
+The price of sharing is that a target's link is limited only on average, since a stream may use a grant that was planned for another target. The region model still gives each standby its own rate.
+
+## Passes and latency
+
+A pass now slows down when the mean latency of its shard's tenants exceeds 1.25 times a base, which is measured while the passes are at their minimum.
+The first version took every sample at the minimum as the base, and grew by a quarter every 0.1 s. In the unit test's model of a disk, the latency then averaged 2.75 times the base. With a base only from the second quiet sample on,
+and slow growth near the last harmful rate, it stays below 1.25. These two changes were not measured apart. A server does not see the tenants of another one, so servers that share a disk are protected only in part.
+
+## A standby for every volume
+
+The limits of 384 MiB, 30 minutes and 90% of the unused space are gone. Two gaps showed once standbys were the usual case: a promotion did not count toward the members that one volume may leave behind,
+and a move onto a standby reserved no space until the target had reported it.
+
+Standbys start a few seconds into a test, so a test that assumes two replicas would fail only on a slow machine. A temporary build that started them within a second was run against the process tests to find those.
