@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "common/injected_bug.h"
+#include "common/saturating.h"
 #include "protocol/timing.h"
 
 namespace bulkhead {
@@ -81,13 +82,6 @@ std::vector<PairId> list_keys(const Map& map, std::vector<PairId> other_ids = {}
   return sort_unique(std::move(other_ids));
 }
 
-std::vector<PairId> take_refresh_slice(std::vector<PairId>& ids) {
-  const auto begin = ids.end() - std::min<std::ptrdiff_t>(kRefreshCountPerReport, std::ssize(ids));
-  std::vector<PairId> slice(begin, ids.end());
-  ids.erase(begin, ids.end());
-  return slice;
-}
-
 }  // namespace
 
 // Writes one pair's entries of a section, list by list, and records them as sent.
@@ -127,6 +121,22 @@ class ReportEncoder::SectionWriter {
   std::size_t list_index_ = 0;
   bool has_written_ = false;
 };
+
+// The nodes of a zone begin their passes together, and a large zone's would saturate the leader.
+std::vector<PairId> ReportEncoder::RefreshPass::take_slice(Duration duration, Time now) {
+  const Duration remaining_time = duration - (now - started_at) - kReportInterval;
+  const std::size_t undue_count =
+      remaining_time > Duration::zero()
+          ? static_cast<std::size_t>(static_cast<double>(initial_count) *
+                                     to_seconds(remaining_time) / to_seconds(duration))
+          : 0;
+  const std::size_t count =
+      std::min(kRefreshCountPerReport, subtract_saturating(remaining_ids.size(), undue_count));
+  const auto begin = remaining_ids.end() - static_cast<std::ptrdiff_t>(count);
+  std::vector<PairId> slice(begin, remaining_ids.end());
+  remaining_ids.erase(begin, remaining_ids.end());
+  return slice;
+}
 
 void ReportEncoder::begin_session(bool has_inventory) {
   if (std::exchange(has_inventory_, has_inventory) != has_inventory) full_report_number_ = 0;
@@ -251,7 +261,7 @@ void ReportEncoder::encode_changes(const Source& source, pb::NodeReport& report,
       now - recovery_pass_.started_at >= std::max(figure_interval_, kReportInterval / 2)) {
     recovery_pass_ = {list_keys(sent_recovery_), now};
   }
-  for (const PairId id : take_refresh_slice(recovery_pass_.remaining_ids)) {
+  for (const PairId id : recovery_pass_.take_slice(figure_interval_, now)) {
     encode_recovery_entries(source, id, Selection::kChangedFigures, report);
   }
   if (has_inventory_ && are_inventory_changes_due(now)) {
@@ -287,7 +297,7 @@ void ReportEncoder::encode_inventory_changes(const Source& source, pb::NodeRepor
       now - inventory_pass_.started_at >= std::max(figure_interval_, kMinInventoryFigureInterval)) {
     inventory_pass_ = {list_all_pair_ids(source), now};
   }
-  for (const PairId id : take_refresh_slice(inventory_pass_.remaining_ids)) {
+  for (const PairId id : inventory_pass_.take_slice(figure_interval_, now)) {
     encode_inventory_entries(source, id, Selection::kChangedFigures, report, now);
     if (!sent_recovery_.contains(id))
       encode_recovery_entries(source, id, Selection::kChangedState, report);

@@ -22,6 +22,12 @@ inline bool is_copy_in_progress(const pb::CopyReport& copy) {
          (copy.state() != pb::CopyReport::COPYING && copy.state() != pb::CopyReport::CAUGHT_UP);
 }
 
+// The last report that the leader has applied, or has received if it takes no changes yet.
+inline std::uint64_t get_handled_report_number(const pb::Grants& grants) {
+  return grants.acknowledged_report_number() != 0 ? grants.acknowledged_report_number()
+                                                  : grants.report_number();
+}
+
 // A node's entries for one pair in the lists of a report.
 struct PairEntries {
   std::optional<pb::ReplicaReport> degraded_replica;
@@ -86,6 +92,10 @@ class ReportEncoder {
   struct RefreshPass {
     std::vector<PairId> remaining_ids;
     Time started_at;
+    std::size_t initial_count = remaining_ids.size();
+
+    // The pairs that are due by `now`, if the pass takes `duration`.
+    std::vector<PairId> take_slice(Duration duration, Time now);
   };
   class SectionWriter;
 

@@ -6,6 +6,8 @@ namespace bulkhead {
 namespace {
 
 constexpr Duration kHistoryDuration = std::chrono::seconds(2);
+// Twice the time for which placement batches its answers.
+constexpr Duration kMaxHandlingDelay = std::chrono::milliseconds(400);
 
 }  // namespace
 
@@ -14,10 +16,24 @@ void PeriodicSender::start() { schedule_message(runtime_.get_time()); }
 void PeriodicSender::stop() {
   timer_.stop();
   sending_times_.clear();
+  handled_number_.reset();
+}
+
+void PeriodicSender::record_handled_number(std::uint64_t number) {
+  handled_number_ = number;
+  if (has_unsent_news_) schedule_send();
+}
+
+bool PeriodicSender::is_receiver_behind() const {
+  if (!handled_number_ || *handled_number_ >= last_number_) return false;
+  const std::optional<Time> sent_at = find_sending_time(*handled_number_ + 1);
+  return !sent_at || runtime_.get_time() - *sent_at > kMaxHandlingDelay;
 }
 
 void PeriodicSender::schedule_send() {
   if (!timer_.is_pending() || sending_times_.empty()) return;
+  has_unsent_news_ = true;
+  if (is_receiver_behind()) return;
   // The gap grows with the recent rate, so that a burst of news goes out at once and a storm
   // settles at `sustained_rate_`.
   const double recent_rate =
@@ -35,6 +51,7 @@ void PeriodicSender::schedule_message(Time due_at) {
       sending_times_.pop_front();
     }
     sending_times_.push_back(now);
+    has_unsent_news_ = false;
     schedule_message(now + interval_ - (now.time_since_epoch() + phase_) % interval_);
     send_message_(++last_number_);
   });

@@ -32,12 +32,16 @@ class PeriodicSender {
   void stop();
   // Does nothing while stopped.
   void schedule_send();
+  // The receiver has handled the messages up to `number`. While it is far behind, news waits for
+  // the periodic message, because further messages would only lengthen its backlog.
+  void record_handled_number(std::uint64_t number);
 
   [[nodiscard]] std::uint64_t get_next_number() const { return last_number_ + 1; }
   // Empty if the message is too old to matter.
   [[nodiscard]] std::optional<Time> find_sending_time(std::uint64_t number) const;
 
  private:
+  [[nodiscard]] bool is_receiver_behind() const;
   void schedule_message(Time due_at);
 
   Runtime& runtime_;
@@ -47,6 +51,8 @@ class PeriodicSender {
   absl::AnyInvocable<void(std::uint64_t)> send_message_;
   std::uint64_t last_number_ = 0;
   std::deque<Time> sending_times_;  // The last is that of last_number_.
+  std::optional<std::uint64_t> handled_number_;
+  bool has_unsent_news_ = false;
   Time due_at_;
   Timer timer_;
 };

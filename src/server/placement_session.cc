@@ -256,6 +256,7 @@ bool PlacementSession::apply_grants(const pb::Grants& grants) {
     round_trip_ = average + (sample - average) / kRoundTripSmoothing;
   }
   applied_grants_number_ = grants.number();
+  reports_.record_handled_number(get_handled_report_number(grants));
   const bool is_full_report_due = encoder_.apply_grants(grants);
   if (is_full_report_due || difference->is_any_rate_lowered) reports_.schedule_send();
   return true;

@@ -93,6 +93,7 @@ void SyntheticReporter::handle_frame(const Frame& frame) {
   for (const PairId id : difference->pair_ids) handlers_.on_grant_changed(id);
   for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids()))
     handlers_.on_eviction(id);
+  reports_.record_handled_number(get_handled_report_number(grants));
   if (encoder_->apply_grants(grants) || difference->is_any_rate_lowered) reports_.schedule_send();
   if (std::exchange(has_reply_, true)) return;
   link_.keep_spare_connections();

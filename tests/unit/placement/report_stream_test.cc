@@ -525,6 +525,26 @@ TEST(ReportSequencerTest, FullReportsAreRequestedFromAFewNodesAtATime) {
 }
 
 // A leader of feature level 3 acknowledges no report, and would take changes for whole lists.
+TEST(ReportEncoderTest, FiguresAreSpreadOverTheLeadersInterval) {
+  ReportingNode node(1);
+  for (PairId id(1); id <= 400; id = PairId(id + 1))
+    node.change_pair(id).replica = make_replica(id, 1);
+  Time now{1000s};
+  pb::Grants grants;
+  grants.set_baseless_report_number(node.encode_report(now).number());
+  grants.set_figure_interval_ms(100'000);
+  node.encoder.apply_grants(grants);
+  ASSERT_TRUE(node.encode_report(now).is_full());
+  for (auto& [id, entries] : node.state) entries.replica->set_stored_bytes(2 * kMiB);
+  int total_count = 0;
+  for (const Time end = now + 202s; now < end; now += kReportInterval) {
+    const int count = count_entries(node.encode_report(now));
+    ASSERT_LE(count, 5);
+    total_count += count;
+  }
+  EXPECT_EQ(total_count, 400);
+}
+
 TEST(ReportEncoderTest, ListsStayWholeForALeaderThatTakesNoChanges) {
   ReportingNode node(1);
   for (const PairId id : {PairId(1), PairId(2)}) {
