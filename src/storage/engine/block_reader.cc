@@ -11,6 +11,10 @@ namespace {
 
 // One event completes ready operations until it has reached this many blocks.
 constexpr std::size_t kReadyBatchBlockCount = 2 * kMiB / kBlockSize;
+// A smaller read takes a request for each contiguous part, and copies nothing.
+constexpr std::size_t kMinGatheredBlockCount = 8;
+// A read of an extent includes up to this many unneeded blocks to save a request.
+constexpr std::size_t kMaxExtentGap = 8;
 
 }  // namespace
 
@@ -22,20 +26,18 @@ BlockReader::BlockReader(Runtime& runtime, FailStopDisk& disk, StoreState& state
       checksums_(checksums),
       direct_writes_(direct_writes),
       on_drained_(std::move(on_drained)),
+      run_reader_(runtime, disk, state),
       ready_timer_(runtime) {}
 
 void BlockReader::read(ImageView image, ByteRange range, Completion completion) {
+  const RunReads* earlier_reads = run_reader_.read_ahead(image, range, pending_bytes_);
   OperationPointer operation = create_operation(range, std::move(completion));
   for (const ChunkSpan& span : split_into_chunks(range)) {
-    std::uint64_t rest = compute_block_mask(span.chunk_index, range);
-    image.lineage->visit_rows(image.slot, span.chunk_index, [&](const Lineage&, RowIndex row) {
-      const std::uint64_t mask = rest & state_.table.get_row(row).written_mask;
-      if (mask != 0) resolve_span(operation, row, span, mask);
-      rest &= ~mask;
-      return rest != 0;
-    });
+    image.lineage->visit_blocks(
+        image.slot, span.chunk_index, range,
+        [&](RowIndex row, std::uint64_t mask) { resolve_span(operation, row, span, mask); });
   }
-  start_operation(std::move(operation));
+  start_operation(std::move(operation), earlier_reads);
 }
 
 void BlockReader::read_row(RowIndex row, std::uint64_t mask, ByteRange range,
@@ -48,6 +50,7 @@ void BlockReader::read_row(RowIndex row, std::uint64_t mask, ByteRange range,
 BlockReader::OperationPointer BlockReader::create_operation(ByteRange range,
                                                             Completion completion) {
   auto operation = std::make_shared<Operation>();
+  pending_bytes_ += range.length;
   operation->offset = range.offset;
   operation->data = Buffer::allocate(range.length);
   operation->blocks.resize(range.length / kBlockSize);
@@ -58,18 +61,62 @@ BlockReader::OperationPointer BlockReader::create_operation(ByteRange range,
   return operation;
 }
 
-void BlockReader::start_operation(OperationPointer operation) {
+void BlockReader::start_operation(OperationPointer operation, const RunReads* earlier_reads) {
   const auto& blocks = operation->blocks;
-  for (std::size_t first = 0, count = 1; first < blocks.size(); first += count) {
-    count = 1;
-    if (blocks[first].disk_offset == 0) continue;
-    while (first + count < blocks.size() &&
-           blocks[first + count].disk_offset == blocks[first].disk_offset + count * kBlockSize) {
-      ++count;
+  if (blocks.size() >= kMinGatheredBlockCount) gather_run_blocks(operation, earlier_reads);
+  // The blocks in a gap get their content only once all reads have finished.
+  for (std::size_t first = 0, end = 0; first < blocks.size(); first = end) {
+    end = first + 1;
+    if (!blocks[first].is_read_in_place()) continue;
+    for (std::size_t next = end; next < blocks.size() && next <= end + kMaxExtentGap; ++next) {
+      if (!blocks[next].is_read_in_place()) continue;
+      if (blocks[next].disk_offset != blocks[first].disk_offset + (next - first) * kBlockSize)
+        break;
+      end = next + 1;
     }
-    read_run(operation, first, count);
+    read_span(operation, first, end - first);
   }
   if (operation->pending_count == 0) add_ready_operation(std::move(operation));
+}
+
+void BlockReader::gather_run_blocks(const OperationPointer& operation,
+                                    const RunReads* earlier_reads) {
+  std::vector<std::uint64_t> disk_offsets;
+  for (Block& block : operation->blocks) {
+    if (!block.is_in_run) continue;
+    if (earlier_reads != nullptr && earlier_reads->contains(block.disk_offset)) {
+      use_run_read(operation, block, *earlier_reads->at(block.disk_offset));
+    } else {
+      disk_offsets.push_back(block.disk_offset);
+    }
+  }
+  if (disk_offsets.empty()) return;
+  const RunReads reads = run_reader_.read_blocks(std::move(disk_offsets));
+  for (Block& block : operation->blocks) {
+    if (block.is_in_run && block.content.empty())
+      use_run_read(operation, block, *reads.at(block.disk_offset));
+  }
+}
+
+void BlockReader::use_run_read(const OperationPointer& operation, Block& block, RunRead& read) {
+  block.content = read.data.slice(block.disk_offset - read.offset, kBlockSize);
+  if (read.has_failed) return read_again(operation, block);
+  if (!read.is_pending) return;
+  ++operation->pending_count;
+  read.completions.emplace_back([this, operation, &block, &read] {
+    if (read.has_failed) read_again(operation, block);
+    finish_step(*operation);
+  });
+}
+
+// The failure may have been that of a neighbor.
+void BlockReader::read_again(const OperationPointer& operation, Block& block) {
+  ++operation->pending_count;
+  block.content = Buffer::allocate(kBlockSize);
+  disk_.read(block.disk_offset, block.content, [this, operation, &block](const Status& status) {
+    block.is_unreadable = !status.ok();
+    finish_step(*operation);
+  });
 }
 
 void BlockReader::add_ready_operation(OperationPointer operation) {
@@ -91,7 +138,6 @@ void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
     if ((mask >> index & 1U) == 0) continue;
     Block& block = operation->blocks[span.range_block + i];
     const auto [dirty_block, extent] = state_.table.locate_block(row, index);
-    const std::uint8_t* content = nullptr;
     if (dirty_block == nullptr) {
       const OverlayEntry* entry = entries == nullptr ? nullptr : entries->find_entry(index);
       if (entry == nullptr) {
@@ -100,6 +146,7 @@ void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
         block.checksum = entry->checksum;
         if (entry->location != OverlayEntry::kInPlace) {
           block.disk_offset = state_.overlay.get_disk_offset(*entry);
+          block.is_in_run = true;
           continue;
         }
       }
@@ -107,15 +154,12 @@ void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
       block.checksum = dirty_block->checksum;
       if (!has_data(block.checksum)) continue;
       if (!dirty_block->data.empty()) {
-        content = dirty_block->data.data();
+        block.content = dirty_block->data;
       } else if (const auto write = direct_writes_.find(extent); write != direct_writes_.end()) {
-        content = write->second.data() + index * kBlockSize;
+        block.content = write->second.slice(index * kBlockSize, kBlockSize);
       }
     }
-    if (content != nullptr) {
-      std::memcpy(operation->data.data() + (span.range_block + i) * kBlockSize, content,
-                  kBlockSize);
-    } else {
+    if (block.content.empty()) {
       block.disk_offset = state_.get_geometry().get_extent_offset(extent) + index * kBlockSize;
     }
   }
@@ -141,8 +185,8 @@ void BlockReader::resolve_span(const OperationPointer& operation, RowIndex row,
   });
 }
 
-void BlockReader::read_run(const OperationPointer& operation, std::size_t first,
-                           std::size_t count) {
+void BlockReader::read_span(const OperationPointer& operation, std::size_t first,
+                            std::size_t count) {
   ++operation->pending_count;
   disk_.read(operation->blocks[first].disk_offset,
              operation->data.slice(first * kBlockSize, count * kBlockSize),
@@ -150,8 +194,10 @@ void BlockReader::read_run(const OperationPointer& operation, std::size_t first,
                if (!status.ok() && count == 1) {
                  operation->blocks[first].is_unreadable = true;
                } else if (!status.ok()) {
-                 // One bad sector fails the whole run, so find out which blocks are readable.
-                 for (std::size_t i = first; i < first + count; ++i) read_run(operation, i, 1);
+                 // One bad sector fails the whole span, so find out which blocks are readable.
+                 for (std::size_t i = first; i < first + count; ++i) {
+                   if (operation->blocks[i].is_read_in_place()) read_span(operation, i, 1);
+                 }
                }
                finish_step(*operation);
              });
@@ -183,9 +229,12 @@ void BlockReader::verify_content(const Block& block, std::uint64_t offset, std::
 void BlockReader::complete_operation(Operation& operation) {
   ReadResult result{.data = std::move(operation.data)};
   for (std::size_t i = 0; i < operation.blocks.size(); ++i) {
-    verify_content(operation.blocks[i], operation.offset + i * kBlockSize,
-                   result.data.data() + i * kBlockSize, result);
+    const Block& block = operation.blocks[i];
+    std::uint8_t* data = result.data.data() + i * kBlockSize;
+    if (!block.content.empty()) std::memcpy(data, block.content.data(), kBlockSize);
+    verify_content(block, operation.offset + i * kBlockSize, data, result);
   }
+  pending_bytes_ -= result.data.size();
   const bool is_generation_drained = --operation.generation->active_read_count == 0 &&
                                      operation.generation != &state_.table.get_open_generation();
   if (state_.overlay.end_read(operation.overlay_epoch) || is_generation_drained) on_drained_();

@@ -9,6 +9,7 @@
 #include "storage/engine/block_writer.h"
 #include "storage/engine/checksum_cache.h"
 #include "storage/engine/fail_stop_disk.h"
+#include "storage/engine/run_reader.h"
 #include "storage/engine/store_state.h"
 
 namespace bulkhead::storage {
@@ -32,6 +33,10 @@ class BlockReader {
     std::uint64_t disk_offset = 0;  // 0 if the block needs no disk read.
     Checksum checksum = kZeroBlock;
     bool is_unreadable = false;
+    bool is_in_run = false;
+    Buffer content;  // If it is not empty, the block is not read into the operation's buffer.
+
+    [[nodiscard]] bool is_read_in_place() const { return disk_offset != 0 && content.empty(); }
   };
   struct Operation {
     std::uint64_t offset = 0;
@@ -47,8 +52,11 @@ class BlockReader {
   OperationPointer create_operation(ByteRange range, Completion completion);
   void resolve_span(const OperationPointer& operation, RowIndex row, const ChunkSpan& span,
                     std::uint64_t mask);
-  void start_operation(OperationPointer operation);
-  void read_run(const OperationPointer& operation, std::size_t first, std::size_t count);
+  void start_operation(OperationPointer operation, const RunReads* earlier_reads = nullptr);
+  void gather_run_blocks(const OperationPointer& operation, const RunReads* earlier_reads);
+  void use_run_read(const OperationPointer& operation, Block& block, RunRead& read);
+  void read_again(const OperationPointer& operation, Block& block);
+  void read_span(const OperationPointer& operation, std::size_t first, std::size_t count);
   void finish_step(Operation& operation);
   // Replaces `data` unless it is the block's content, and adds what it finds to `result`.
   static void verify_content(const Block& block, std::uint64_t offset, std::uint8_t* data,
@@ -63,6 +71,8 @@ class BlockReader {
   ChecksumCache& checksums_;
   const DirectWrites& direct_writes_;
   Callback on_drained_;
+  RunReader run_reader_;
+  std::uint64_t pending_bytes_ = 0;
   // Those that needed no disk read, or last waited for a checksum page.
   std::deque<OperationPointer> ready_operations_;
   Timer ready_timer_;

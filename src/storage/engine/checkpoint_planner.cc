@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 #include <utility>
 
 namespace bulkhead::storage {
@@ -244,9 +245,15 @@ bool CheckpointPlanner::write_next_pages() {
     row_count += entry->second.row_count;
     const ChangedPage& changed = step_.generation->table_pages.at(page);
     overlay_.update_page(page, step_.generation->number, changed.content);
+    // Replicas that were filled together share their pages, but are read one at a time.
+    absl::InlinedVector<std::pair<RowIndex, Row>, kRowsPerTablePage> rows;
     changed.visit_rows(page, [&](RowIndex index) {
-      write_row(index, state_.table.get_checkpoint_row(*changed.content, index));
+      rows.emplace_back(index, state_.table.get_checkpoint_row(*changed.content, index));
     });
+    std::ranges::sort(rows, {}, [](const auto& pair) {
+      return std::tuple(pair.second.layer_id, std::uint32_t{pair.second.chunk_index}, pair.first);
+    });
+    for (const auto& [index, row] : rows) write_row(index, row);
   }
   return true;
 }

@@ -173,6 +173,18 @@ class Lineage {
       }
     }
   }
+  // Calls `function(row_index, mask)` for each row that supplies blocks of the chunk in `range`.
+  template <typename Function>
+  void visit_blocks(ImageSlot slot, std::uint32_t chunk_index, ByteRange range,
+                    const Function& function) {
+    std::uint64_t rest = compute_block_mask(chunk_index, range);
+    visit_rows(slot, chunk_index, [&](const Lineage&, RowIndex row) {
+      const std::uint64_t mask = rest & table_.get_row(row).written_mask;
+      if (mask != 0) function(row, mask);
+      rest &= ~mask;
+      return rest != 0;
+    });
+  }
   [[nodiscard]] std::uint64_t find_written_blocks(ImageSlot slot, std::uint32_t chunk_index);
   // 0 if the chunk holds no data.
   [[nodiscard]] Sequence find_version(ImageSlot slot, std::uint32_t chunk_index);

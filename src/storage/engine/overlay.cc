@@ -23,16 +23,16 @@ std::uint64_t Overlay::get_disk_offset(const OverlayEntry& entry) const {
 }
 
 std::size_t Overlay::begin_read() {
-  ++read_counts_[read_epoch_];
-  return read_epoch_;
+  ++read_counts_[get_read_epoch()];
+  return get_read_epoch();
 }
 
 bool Overlay::end_read(std::size_t epoch) {
-  return --read_counts_[epoch] == 0 && epoch != read_epoch_;
+  return --read_counts_[epoch] == 0 && epoch != get_read_epoch();
 }
 
 bool Overlay::try_release_extents() {
-  if (read_counts_[1 - read_epoch_] > 0 && !is_bug_injected("release_run_during_read")) {
+  if (read_counts_[1 - get_read_epoch()] > 0 && !is_bug_injected("release_run_during_read")) {
     return false;
   }
   for (const ExtentIndex extent : std::exchange(retired_extents_, {})) {
@@ -110,7 +110,7 @@ void Overlay::add_summary(std::uint64_t generation, SummaryLocation summary) {
 
 void Overlay::finish_checkpoint() {
   for (const std::uint32_t page : std::exchange(merging_pages_, {})) pages_.erase(page);
-  read_epoch_ = 1 - read_epoch_;
+  ++checkpoint_count_;
   if (!pages_.empty()) return;
   slots_ = std::vector<Slot>();
   free_slots_ = std::vector<std::uint32_t>();

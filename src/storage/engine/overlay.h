@@ -6,8 +6,10 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -26,6 +28,19 @@ struct OverlayEntry {
   // 32 bits on a disk of any size.
   std::uint32_t location = kInPlace;
 };
+
+// How many of the first `blocks`, which are sorted by disk offset, one request should read.
+template <typename Block, typename Projection = std::identity>
+std::size_t count_neighbors(std::span<const Block> blocks, std::uint64_t max_gap_block_count,
+                            Projection projection = {}) {
+  const auto get_offset = [&](std::size_t index) { return std::invoke(projection, blocks[index]); };
+  std::size_t count = 1;
+  while (count < blocks.size() && get_offset(count) < get_offset(0) + kChunkSize &&
+         get_offset(count) <= get_offset(count - 1) + (max_gap_block_count + 1) * kBlockSize) {
+    ++count;
+  }
+  return count;
+}
 
 // An entry counts only while its block's bit is set in the row's written_mask.
 struct RowEntries {
@@ -93,6 +108,9 @@ class Overlay {
     return summaries_;
   }
 
+  // Since the start. The extents that a read finds are not reused before this has changed.
+  [[nodiscard]] std::uint64_t get_checkpoint_count() const { return checkpoint_count_; }
+
   // A read passes the result of the first to the second, which returns whether the next checkpoint
   // was waiting for it.
   std::size_t begin_read();
@@ -123,6 +141,7 @@ class Overlay {
     std::uint32_t reference_count = 0;
   };
 
+  [[nodiscard]] std::size_t get_read_epoch() const { return checkpoint_count_ % 2; }
   void add_page(std::uint32_t page, std::uint64_t first_generation);
   void release_location(std::uint32_t location);
   void retire_extent(ExtentIndex extent);
@@ -141,8 +160,8 @@ class Overlay {
   std::vector<ExtentIndex> retired_extents_;
   std::uint64_t extent_count_ = 0;
   std::uint64_t summary_entry_count_ = 0;
+  std::uint64_t checkpoint_count_ = 0;
   std::array<std::uint64_t, 2> read_counts_{};  // By epoch, which each checkpoint switches.
-  std::size_t read_epoch_ = 0;
 };
 
 }  // namespace bulkhead::storage

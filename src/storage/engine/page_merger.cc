@@ -100,12 +100,7 @@ void PageMerger::load_window(std::uint64_t end_batch) {
 
   std::ranges::sort(sources_, {}, &Source::disk_offset);
   for (std::span<const Source> rest = sources_; !rest.empty();) {
-    std::size_t count = 1;
-    while (count < rest.size() && rest[count].disk_offset < rest[0].disk_offset + kChunkSize &&
-           rest[count].disk_offset <=
-               rest[count - 1].disk_offset + (kMaxReadGap + 1) * kBlockSize) {
-      ++count;
-    }
+    const std::size_t count = count_neighbors(rest, kMaxReadGap, &Source::disk_offset);
     read_sources(rest.first(count), 0);
     rest = rest.subspan(count);
   }

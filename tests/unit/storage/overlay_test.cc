@@ -92,7 +92,7 @@ TEST_F(OverlayTest, IdleStoreDrainsTheOverlayAlsoAfterARestart) {
     ASSERT_TRUE(!restarts || store_->restart().ok());
     take_counters();
     verify_content();
-    EXPECT_GT(take_counters().read_count, 4096);
+    EXPECT_GT(take_counters().read_bytes, kOverlaidSize + 3500 * kBlockSize);
     store_->run_until_idle();
     take_counters();
     verify_content();
