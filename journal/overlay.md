@@ -20,7 +20,7 @@ which ranged from 10,000 to 96,000 a second between machines, for two replicas.
 ## Decisions
 
 - **One mechanism for metadata and data.** A summary entry says "in place" or "in the run", so batched
-  metadata is the overlay without runs (`storage-bench --in-place`).
+  metadata is the overlay without runs (now `storage-bench --request-cost 0`).
 - **No new area, and no reserved share.** Summaries and runs borrow free extents, so a disk of format 2
   needs no migration, at any fullness. Merging allocates nothing, and is the fallback for every limit.
 - **A dense chunk is rewritten in its own extent,** not in a new one as in the prototype. A torn write

@@ -244,9 +244,9 @@ struct StoreOptions {
   std::uint64_t checksum_cache_size = 32 * kMiB;
   // Bounds the overlay's memory and a restart's work, in changed blocks. 0 disables the overlay.
   std::uint64_t overlay_entry_limit = std::uint64_t{1} << 22U;
-  // Sorted runs trade requests for bytes. Without them, and on a disk that is in memory, the
-  // overlay holds only metadata (journal/overlay.md).
-  bool writes_runs = true;
+  // What a scattered write request costs, in blocks of a large one, from 0 to 32. With 0, the
+  // overlay holds only metadata. By default it is measured, and 0 on a disk that is in memory.
+  std::optional<std::int64_t> request_cost;
   // Used only when formatting. A smaller log saves space and costs more checkpoints.
   std::uint64_t log_size_limit = kMaxLogSize;
   // Used only when formatting. Fills the log with zeros, because the first durable write to a

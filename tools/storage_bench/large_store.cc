@@ -20,7 +20,6 @@ namespace bulkhead {
 namespace {
 
 constexpr std::uint64_t kVolumeSize = 64 * kGiB;
-constexpr std::uint64_t kFillPercent = 92;
 constexpr std::uint64_t kBatchWriteCount = 128;
 
 double get_resident_mib() {
@@ -37,9 +36,9 @@ Duration get_thread_time() {
 
 class LargeStore {
  public:
-  LargeStore(const std::filesystem::path& directory, std::uint64_t size)
+  LargeStore(const std::filesystem::path& directory, std::uint64_t size, std::uint64_t fill_percent)
       : size_(size),
-        capacity_(size * 100 / kFillPercent),
+        capacity_(size * 100 / fill_percent),
         block_(Buffer::copy_from(std::string(kBlockSize, 'x'))),
         loop_(EventLoop::create().value()) {
     const auto path = directory / fmt::format("large-store-bench-{}", ::getpid());
@@ -76,9 +75,10 @@ class LargeStore {
     std::vector<Duration> turns;
     record_turns(timer, turns);
     double peak_mib = 0;
+    Duration longest_flush{};
     for (std::uint64_t index = 0; index < write_count; ++index) {
       write_block(random_() % (size_ / kBlockSize) * kBlockSize, block_, {});
-      if (index % kBatchWriteCount == 0) wait_for_flush();
+      if (index % kBatchWriteCount == 0) longest_flush = std::max(longest_flush, wait_for_flush());
       if (index % 8192 == 0) peak_mib = std::max(peak_mib, get_resident_mib() - initial_mib_);
     }
     wait_for_flush();
@@ -87,11 +87,12 @@ class LargeStore {
     const auto count = static_cast<double>(write_count);
     fmt::print(
         "{} writes: {:.2f} blocks and {:.2f} requests each, {:.0f} MiB for each TiB, "
-        "turn p99.9 {:.1f} ms, longest {:.1f} ms\n",
+        "turn p99.9 {:.1f} ms, longest {:.1f} ms, longest flush {} ms\n",
         write_count, static_cast<double>(counters.written_bytes) / kBlockSize / count,
         static_cast<double>(counters.write_count + counters.read_count) / count,
         peak_mib * kTiB / static_cast<double>(size_),
-        1000 * to_seconds(turns[turns.size() * 999 / 1000]), 1000 * to_seconds(turns.back()));
+        1000 * to_seconds(turns[turns.size() * 999 / 1000]), 1000 * to_seconds(turns.back()),
+        to_milliseconds(longest_flush));
   }
 
   void measure_restart() {
@@ -138,9 +139,11 @@ class LargeStore {
     });
   }
 
-  void wait_for_flush() {
+  Duration wait_for_flush() {
+    const Time start = loop_->get_time();
     store_->flush([this] { loop_->stop(); });
     loop_->run();
+    return loop_->get_time() - start;
   }
 
   void wait_for(Duration duration) {
@@ -174,10 +177,12 @@ int main(int argc, char** argv) try {
   app.add_option("--writes", write_counts, "Uniform 4 KiB writes before each restart")
       ->delimiter(',')
       ->check(CLI::Range(10'000, 1'000'000'000));
+  std::uint64_t fill_percent = 92;
+  app.add_option("--fill-percent", fill_percent)->check(CLI::Range(1, 100));
   bool is_sequential = false;
   app.add_flag("--sequential", is_sequential, "Fills the volumes in order, which takes less time");
   CLI11_PARSE(app, argc, argv);
-  bulkhead::LargeStore store(directory, volume_count * bulkhead::kVolumeSize);
+  bulkhead::LargeStore store(directory, volume_count * bulkhead::kVolumeSize, fill_percent);
   store.fill_chunks(is_sequential);
   for (const std::uint64_t write_count : write_counts) {
     store.measure_writes(write_count);

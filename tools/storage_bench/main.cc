@@ -10,6 +10,7 @@
 #include <cstring>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <random>
 #include <thread>
 #include <vector>
@@ -56,7 +57,7 @@ struct Options {
   std::uint64_t volume_mib = 2048;
   std::uint64_t fill_percent = 67;
   double seconds = 5;
-  bool writes_runs = true;
+  std::optional<std::int64_t> request_cost;
   std::uint64_t snapshot_count = 0;
 };
 
@@ -84,7 +85,7 @@ class Client {
       : size_(options.volume_mib * kMiB),
         capacity_(size_ * 100 / options.fill_percent +
                   (options.snapshot_count > 0 ? 2 * size_ : 0)),
-        writes_runs_(options.writes_runs),
+        request_cost_(options.request_cost),
         random_(index),
         content_(Buffer::allocate(kMaxIoSize)),
         loop_(EventLoop::create().value()) {
@@ -143,7 +144,7 @@ class Client {
       BULKHEAD_CHECK(status.ok(), "{}", get_message(status));
     };
     Store::open(*loop_, *disk_,
-                {.capacity = capacity_, .on_failure = on_failure, .writes_runs = writes_runs_},
+                {.capacity = capacity_, .on_failure = on_failure, .request_cost = request_cost_},
                 [&](auto store) {
                   store_ = std::move(store).value();
                   loop_->stop();
@@ -205,7 +206,7 @@ class Client {
 
   std::uint64_t size_;
   std::uint64_t capacity_;
-  bool writes_runs_;
+  std::optional<std::int64_t> request_cost_;
   std::mt19937_64 random_;
   Buffer content_;
   std::unique_ptr<EventLoop> loop_;
@@ -289,7 +290,9 @@ int main(int argc, char** argv) try {
   app.add_option("--seconds", options.seconds, "For each job")->check(CLI::PositiveNumber);
   app.add_option("--snapshots", options.snapshot_count, "Taken before the jobs, in added capacity")
       ->check(CLI::Range(bulkhead::kMaxSnapshotCount));
-  app.add_flag("!--in-place", options.writes_runs, "Write no sorted runs");
+  app.add_option("--request-cost", options.request_cost,
+                 "In blocks, instead of the measured one. 0 writes no sorted runs")
+      ->check(CLI::Range(0, 32));
   app.footer("The last four columns are the disk's blocks and requests for each job request.");
   CLI11_PARSE(app, argc, argv);
   bulkhead::run_benchmark(options);

@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "storage/device/blocking_io.h"
+#include "storage/split_buffers.h"
 
 namespace bulkhead {
 namespace {
@@ -33,16 +34,10 @@ class ConcatenatedDisk final : public Disk {
   void write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,
              Completion completion) override {
     const ByteRange range = map_offset(offset);
-    std::uint64_t room = range.length;
-    auto buffer = buffers.begin();
-    for (; buffer != buffers.end() && buffer->size() <= room; ++buffer) room -= buffer->size();
-    if (buffer == buffers.end()) {
+    std::vector<Buffer> rest = split_buffers(buffers, range.length);
+    if (rest.empty()) {
       return disk_->write(range.offset, std::move(buffers), durability, std::move(completion));
     }
-    std::vector<Buffer> rest(buffer, buffers.end());
-    buffers.erase(buffer, buffers.end());
-    if (room > 0) buffers.push_back(rest.front().slice(0, room));
-    rest.front().remove_prefix(room);
     const auto split = std::make_shared<SplitRequest>(SplitRequest{std::move(completion)});
     disk_->write(range.offset, std::move(buffers), durability, complete_half(split));
     write(offset + range.length, std::move(rest), durability, complete_half(split));

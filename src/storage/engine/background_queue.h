@@ -4,16 +4,13 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <vector>
 
+#include "storage/engine/disk_costs.h"
 #include "storage/engine/fail_stop_disk.h"
 
 namespace bulkhead::storage {
-
-// The estimated time of a checkpoint's disk operation, in the time that writing one more block
-// takes. Pacing only needs the proportions (journal/overlay.md).
-using Cost = std::int64_t;
-inline constexpr Cost kRequestCost = 6;
 
 // The cached writes and the reads of a checkpoint, which start in order when there is room.
 class BackgroundQueue {
@@ -30,8 +27,9 @@ class BackgroundQueue {
   void add_read(std::uint64_t offset, std::uint64_t size, Cost progress, ReadCompletion completion);
   // Lets the writes that `function` adds start before the queued operations.
   void add_urgently(absl::FunctionRef<void()> function);
-  // Starts operations until `depth` requests are in flight. A large one counts as several.
-  void start_operations(std::uint64_t depth);
+  // Starts requests of up to `max_size` bytes until `depth` are in flight. A large one counts as
+  // several.
+  void start_operations(std::uint64_t depth, std::uint64_t max_size);
 
   [[nodiscard]] bool has_queued_operations() const { return !operations_.empty(); }
   [[nodiscard]] bool is_idle() const { return operations_.empty() && depth_ == 0; }
@@ -40,15 +38,24 @@ class BackgroundQueue {
   void reset_progress() { progress_ = 0; }
 
  private:
+  // What the requests of one read share.
+  struct Read {
+    ReadCompletion completion;
+    Buffer data;  // Allocated when the first request starts.
+    std::uint64_t finished_size = 0;
+    Status status;
+  };
   struct Operation {
-    std::uint64_t offset = 0;
+    std::uint64_t offset = 0;  // These describe the part that has not started.
     std::uint64_t size = 0;
     Cost progress = 0;
     std::vector<Buffer> buffers;
-    ReadCompletion completion;  // Null for a write.
+    std::shared_ptr<Read> read;  // Null for a write.
   };
 
-  void start_operation(Operation operation);
+  // Removes up to `size` bytes from the start of the queue.
+  Operation take_request(std::uint64_t size);
+  void start_request(Operation request);
 
   FailStopDisk& disk_;
   Callback on_completed_;

@@ -8,52 +8,23 @@
 namespace bulkhead::storage {
 namespace {
 
-// See journal/overlay.md for these values.
+// See journal/overlay.md and journal/measured-disk-costs.md for these values.
 // A page with this many changed blocks is written efficiently in place.
 constexpr std::uint64_t kDensePageBlockCount = kRowsPerTablePage * kBlocksPerChunk / 4;
-// So is a contiguous write of this many blocks.
-constexpr int kMinInPlaceBlockCount = 4;
-// A large overlay holds enough of each chunk that such writes share their requests in a merge. It
-// saves requests at the price of bytes, because bandwidth varies far less between disks.
-constexpr std::uint64_t kLargeOverlayDivisor = 5;
-constexpr int kLargeOverlayMinInPlaceBlockCount = 32;
-constexpr Cost kLargeOverlayRequestCost = 16;
-// Merging starts at this share of the overlay's target, and is twice as fast as the writes at the
-// target.
-constexpr double kMergeStartFullness = 0.85;
-constexpr double kMaxMergedBlocksPerBlock = 3;
+// A burst's writes of up to this many blocks go to runs even if that costs more in the end.
+constexpr Cost kMaxAbsorbedBlockCount = 8;
+// A further block of a row adds this much less than the row to a summary.
+constexpr std::uint64_t kBlocksPerWeight = 8;
 // What a light generation merges.
 constexpr double kIdleMergeBlockCount = 4096;
-// Writing a page's metadata costs as much as merging this many blocks.
-constexpr double kPageOverheadBlockCount = 32;
-// An overlay below this share of the stored blocks merges too few neighbors to save requests.
-constexpr std::uint64_t kSparseOverlayDivisor = 32;
-// A summary counts as at least this many entries, which bounds the number of summaries.
-constexpr std::uint64_t kMinSummaryEntryCount = 1024;
-constexpr std::uint64_t kMinEntryTarget = 16 * kMinSummaryEntryCount;
-
-// The blocks to merge for each added one, when `count` of `target` units are in use.
-double compute_merge_rate(std::uint64_t count, std::uint64_t target) {
-  const double fullness =
-      static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(target, 1));
-  return std::clamp(2 * (fullness - kMergeStartFullness) / (1 - kMergeStartFullness), 0.0,
-                    kMaxMergedBlocksPerBlock);
-}
-
-// The bits of `mask` that are part of `length` consecutive bits.
-std::uint64_t find_long_spans(std::uint64_t mask, int length) {
-  std::uint64_t starts = mask;
-  for (int i = 1; i < length && starts != 0; ++i) starts &= mask >> i;
-  std::uint64_t spans = 0;
-  for (int i = 0; i < length && starts != 0; ++i) spans |= starts << i;
-  return spans;
-}
+// At most this share of uniformly written blocks passes for recently written.
+constexpr std::uint64_t kRecentBlockDivisor = 16;
 
 }  // namespace
 
 CheckpointPlanner::CheckpointPlanner(StoreState& state, BackgroundQueue& queue,
-                                     OverlayOptions options)
-    : state_(state), overlay_(state.overlay), queue_(queue), options_(options) {
+                                     std::uint64_t entry_limit)
+    : state_(state), overlay_(state.overlay), queue_(queue), entry_limit_(entry_limit) {
   // The cursor was at the oldest page before the restart.
   const auto& pages = overlay_.get_pages();
   const auto oldest = std::ranges::min_element(
@@ -61,35 +32,59 @@ CheckpointPlanner::CheckpointPlanner(StoreState& state, BackgroundQueue& queue,
   if (oldest != pages.end()) cursor_ = oldest->first;
 }
 
-void CheckpointPlanner::start_planning(Generation& generation, std::uint64_t end_batch) {
+void CheckpointPlanner::start_planning(Generation& generation, std::uint64_t end_batch,
+                                       Cost request_cost) {
   step_.generation = &generation;
   step_.end_batch = end_batch;
+  step_.plan.request_cost = request_cost;
+  const OverlayBudget budget(state_, generation, entry_limit_);
+  const std::uint64_t extent_count =
+      overlay_.get_extent_count() + overlay_.get_retired_extent_count();
   count_changes();
-  const Limits limits = compute_limits();
-  const bool is_large = options_.writes_runs && compute_block_capacity(limits) >=
-                                                    get_stored_block_count() / kLargeOverlayDivisor;
-  step_.plan.request_cost = is_large ? kLargeOverlayRequestCost : kRequestCost;
-  step_.min_in_place_count = is_large ? kLargeOverlayMinInPlaceBlockCount : kMinInPlaceBlockCount;
-  merge_credit_ += generation.is_light ? kIdleMergeBlockCount : compute_merge_quota(limits);
-  while (merge_credit_ > 0 && merge_next_page()) {
+  select_merges(budget);
+  set_run_limits(budget);
+  state_.table.lend_spare_extents(extent_count + estimate_growth().summary_extent_count +
+                                  round_up(step_.run_block_limit, kBlocksPerChunk) /
+                                      kBlocksPerChunk);
+}
+
+void CheckpointPlanner::select_merges(const OverlayBudget& budget) {
+  merge_credit_ += step_.generation->is_light ? kIdleMergeBlockCount
+                                              : budget.compute_merge_quota(estimate_growth());
+  const std::uint64_t page_quota = budget.compute_page_quota(estimate_growth());
+  while ((merge_credit_ > 0 || step_.merged_overlay_page_count < page_quota) && merge_next_page()) {
   }
-  while (exceeds_limits(limits) && merge_next_page()) {
+  step_.plan.is_urgent = budget.is_exceeded({});
+  while (budget.is_exceeded(estimate_growth()) && merge_next_page()) {
   }
   merge_credit_ = std::clamp(merge_credit_, -2 * kIdleMergeBlockCount, 0.0);
-  if (exceeds_limits(limits) || compute_summary_extent_count() > limits.free_extent_count) {
+  if (budget.is_exceeded(estimate_growth()) || !budget.can_allocate(estimate_growth())) {
     while (!step_.changes.empty()) merge_page(step_.changes.begin()->first);
   }
+}
 
-  if (!step_.changes.empty()) {
-    const std::uint64_t room =
-        std::min(subtract_saturating(limits.target_extent_count, overlay_.get_extent_count()),
-                 limits.free_extent_count);
-    if (options_.writes_runs && !generation.is_light) {
-      step_.run_block_limit =
-          subtract_saturating(room, compute_summary_extent_count()) * kBlocksPerChunk;
-    }
-    step_.adds_only_rewritten_blocks = is_overlay_sparse(limits);
-  }
+void CheckpointPlanner::set_run_limits(const OverlayBudget& budget) {
+  absorbs_burst_ = (absorbs_burst_ || step_.generation->is_light) && !budget.is_half_used();
+  if (step_.generation->is_light) return recent_blocks_.set_capacity(0);
+  if (step_.changes.empty()) return;
+  const Cost request_cost = step_.plan.request_cost;
+  const std::uint64_t stored_count = state_.table.get_row_extent_count() * kBlocksPerChunk;
+  // A page is merged when it has twice the mean number of blocks.
+  const double density = 2 * static_cast<double>(budget.get_block_capacity()) /
+                         static_cast<double>(std::max<std::uint64_t>(stored_count, 1));
+  const Cost absorbed_count = absorbs_burst_ ? std::min(request_cost, kMaxAbsorbedBlockCount) : 0;
+  step_.min_in_place_count = std::max(compute_min_in_place_count(request_cost, density),
+                                      static_cast<int>(absorbed_count) + 1);
+  // These are likely to be overwritten before a merge moves them.
+  step_.min_recent_in_place_count = static_cast<int>(request_cost) + 1;
+  recent_blocks_.set_capacity(request_cost == 0 ? 0
+                                                : std::min(2 * budget.get_block_capacity(),
+                                                           stored_count / kRecentBlockDivisor));
+  step_.run_block_limit =
+      request_cost == 0
+          ? 0
+          : std::min({budget.compute_run_block_limit(estimate_growth()), step_.total.block_count,
+                      state_.get_geometry().log_area_size / kBlockSize});
 }
 
 std::optional<CheckpointPlan> CheckpointPlanner::continue_planning() {
@@ -97,6 +92,10 @@ std::optional<CheckpointPlan> CheckpointPlanner::continue_planning() {
     if (!write_next_pages()) return std::nullopt;
     write_run();
     write_summary();
+    if (!step_.generation->is_light) {
+      run_share_ = static_cast<double>(step_.selected_block_count) /
+                   static_cast<double>(std::max<std::uint64_t>(step_.total.block_count, 1));
+    }
   }
   std::ranges::sort(step_.plan.merges, {}, &PageMerge::page);
   return std::exchange(step_, {}).plan;
@@ -122,90 +121,19 @@ void CheckpointPlanner::count_changes() {
   }
 }
 
-CheckpointPlanner::Limits CheckpointPlanner::compute_limits() const {
-  const Geometry& geometry = state_.get_geometry();
-  const std::uint64_t stored_count = state_.table.get_row_extent_count();
-  const std::uint64_t unused_count =
-      subtract_saturating(state_.table.get_row_limit(), stored_count);
-  const std::uint64_t max_count =
-      subtract_saturating(unused_count, state_.table.compute_reserved_extent_count());
-  // Another shard of the pool is waiting for these.
-  const std::uint64_t excess_count = state_.table.get_row_limit() - state_.table.get_row_target();
-  const std::uint64_t kept_count = subtract_saturating(max_count, excess_count);
-  const std::uint64_t unprovisioned_count =
-      subtract_saturating(state_.catalog.get_free_bytes() / kChunkSize, excess_count);
-  const std::uint64_t min_useful_count = 4 * geometry.log_area_size / kChunkSize;
+// The summary's extents are an upper bound, which includes the list of the run's extents.
+OverlayGrowth CheckpointPlanner::estimate_growth() const {
+  if (step_.changes.empty()) return {};
+  const auto [row_count, block_count] = step_.total;
   return {
-      .free_extent_count = subtract_saturating(
-          unused_count, overlay_.get_extent_count() + overlay_.get_retired_extent_count()),
-      .max_extent_count = kept_count,
-      // Little of the provisioned space is borrowed, because returning it quickly slows writes.
-      .target_extent_count =
-          std::min({kept_count - kept_count / 16, std::max(unprovisioned_count, kept_count / 4),
-                    std::max(stored_count / 2, min_useful_count)}),
-      .target_entry_count =
-          std::min(options_.entry_limit - options_.entry_limit / 8,
-                   std::max(stored_count * kBlocksPerChunk * 5 / 4, kMinEntryTarget)),
-  };
-}
-
-// Proportional to what the generation adds, so that merging slows all writes by the same factor.
-double CheckpointPlanner::compute_merge_quota(const Limits& limits) const {
-  const std::uint64_t entry_count = compute_summary_entry_count();
-  return std::max(
-      compute_merge_rate(overlay_.get_extent_count(), limits.target_extent_count) *
-          static_cast<double>(std::min(entry_count, compute_added_block_count())),
-      compute_merge_rate(overlay_.get_summary_entry_count(), limits.target_entry_count) *
-          static_cast<double>(entry_count));
-}
-
-// Blocks that are written in place take entries, but no room in a run.
-std::uint64_t CheckpointPlanner::compute_added_block_count() const {
-  std::uint64_t count = compute_summary_extent_count() * kBlocksPerChunk;
-  if (!options_.writes_runs) return count;
-  for (const auto& [index, chunk] : step_.generation->chunks) {
-    if (!step_.changes.contains(index / kRowsPerTablePage)) continue;
-    std::uint64_t mask = 0;
-    for (const DirtyBlock& block : chunk.blocks) {
-      if (!block.data.empty()) mask |= 1ULL << block.index;
-    }
-    count += std::popcount(mask & ~find_long_spans(mask, step_.min_in_place_count));
-  }
-  return count;
-}
-
-std::uint64_t CheckpointPlanner::get_stored_block_count() const {
-  return state_.table.get_row_extent_count() * kBlocksPerChunk;
-}
-
-// Half of the summaries' entries are merged already.
-std::uint64_t CheckpointPlanner::compute_block_capacity(const Limits& limits) {
-  return std::min(limits.target_extent_count * kBlocksPerChunk, limits.target_entry_count / 2);
-}
-
-// A small overlay absorbs bursts. Once it is half full, a block gains from a run only if it is
-// written again before its merge.
-bool CheckpointPlanner::is_overlay_sparse(const Limits& limits) const {
-  return compute_block_capacity(limits) < get_stored_block_count() / kSparseOverlayDivisor &&
-         (overlay_.get_extent_count() > limits.target_extent_count / 2 ||
-          overlay_.get_summary_entry_count() > limits.target_entry_count / 2);
-}
-
-// An upper bound, which includes the list of the run's extents.
-std::uint64_t CheckpointPlanner::compute_summary_extent_count() const {
-  if (step_.changes.empty()) return 0;
-  return SummaryLocation::compute_extent_count(
-      2 * sizeof(ExtentIndex) + step_.total.row_count * SummaryEncoder::kRowSize +
-      step_.total.block_count * (SummaryEncoder::kBlockEntrySize + 1));
-}
-
-std::uint64_t CheckpointPlanner::compute_summary_entry_count() const {
-  return step_.changes.empty() ? 0 : std::max(step_.total.row_count, step_.total.block_count);
-}
-
-bool CheckpointPlanner::exceeds_limits(const Limits& limits) const {
-  return overlay_.get_extent_count() + compute_summary_extent_count() > limits.max_extent_count ||
-         overlay_.get_summary_entry_count() + compute_summary_entry_count() > options_.entry_limit;
+      .entry_count = block_count,
+      .summary_weight =
+          std::max(row_count + subtract_saturating(block_count, row_count) / kBlocksPerWeight,
+                   OverlayBudget::kMinSummaryWeight),
+      .summary_extent_count = SummaryLocation::compute_extent_count(
+          2 * sizeof(ExtentIndex) + row_count * SummaryEncoder::kRowSize +
+          block_count * (SummaryEncoder::kBlockEntrySize + 1)),
+      .run_block_count = static_cast<std::uint64_t>(run_share_ * static_cast<double>(block_count))};
 }
 
 void CheckpointPlanner::merge_page(std::uint32_t page) {
@@ -218,7 +146,7 @@ void CheckpointPlanner::merge_page(std::uint32_t page) {
   }
   if (const OverlayPage* overlay_page = overlay_.find_page(page)) {
     merge.block_count += overlay_page->entry_count;
-    merge_credit_ -= overlay_page->entry_count + kPageOverheadBlockCount;
+    merge_credit_ -= overlay_page->entry_count + OverlayBudget::kPageOverheadBlockCount;
     ++step_.merged_overlay_page_count;
     overlay_.start_merge(page);
   }
@@ -274,8 +202,7 @@ void CheckpointPlanner::write_row(RowIndex index, const Row& row) {
   for (const DirtyBlock& block : chunk->second.blocks) {
     if (state_.table.needs_write(index, block, step_.end_batch)) data_mask |= 1ULL << block.index;
   }
-  std::uint64_t run_mask = data_mask & ~find_long_spans(data_mask, step_.min_in_place_count);
-  if (step_.adds_only_rewritten_blocks) run_mask &= overlay_.find_row(index)->mask;
+  const std::uint64_t run_mask = select_run_blocks(index, data_mask);
 
   for (const DirtyBlock& block : chunk->second.blocks) {
     if ((row.written_mask >> block.index & 1U) == 0) continue;
@@ -289,6 +216,24 @@ void CheckpointPlanner::write_row(RowIndex index, const Row& row) {
     step_.summary.add_block(block.index, block.checksum, entry.location != OverlayEntry::kInPlace);
     overlay_.set_entry(index, block.index, entry);
   }
+}
+
+std::uint64_t CheckpointPlanner::select_run_blocks(RowIndex index, std::uint64_t data_mask) {
+  std::uint64_t run_mask = 0;
+  while (data_mask != 0) {
+    const int first = std::countr_zero(data_mask);
+    const int count = std::countr_one(data_mask >> first);
+    const std::uint64_t span_mask = ~0ULL >> (kBlocksPerChunk - count) << first;
+    data_mask &= ~span_mask;
+    bool is_selected = count < step_.min_in_place_count;
+    if (!is_selected && count < step_.min_recent_in_place_count) {
+      for (int block = first; block < first + count; ++block)
+        is_selected = recent_blocks_.add_block(index, block);  // The last one decides.
+    }
+    if (is_selected) run_mask |= span_mask;
+  }
+  step_.selected_block_count += std::popcount(run_mask);
+  return run_mask;
 }
 
 std::uint32_t CheckpointPlanner::add_to_run(const Buffer& block) {
@@ -307,8 +252,7 @@ void CheckpointPlanner::write_summary() {
   const std::string encoded = step_.summary.encode();
   SummaryLocation location{.size = static_cast<std::uint32_t>(encoded.size()),
                            .checksum = compute_checksum(encoded),
-                           .entry_count = static_cast<std::uint32_t>(
-                               std::max(compute_summary_entry_count(), kMinSummaryEntryCount))};
+                           .weight = static_cast<std::uint32_t>(estimate_growth().summary_weight)};
   const Buffer copy = pad_to_blocks(encoded);
   for (int copy_index = 0; copy_index < 2; ++copy_index) {
     for (std::uint64_t offset = 0; offset < copy.size(); offset += kBlockSize) {

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "storage/engine/background_queue.h"
+#include "storage/engine/overlay_budget.h"
+#include "storage/engine/recent_block_filter.h"
 #include "storage/engine/store_state.h"
 #include "storage/engine/summary.h"
 
@@ -17,15 +19,11 @@ struct PageMerge {
   std::uint64_t block_count = 0;
 };
 
-struct OverlayOptions {
-  std::uint64_t entry_limit = 0;
-  bool writes_runs = false;
-};
-
 struct CheckpointPlan {
   std::vector<PageMerge> merges;  // Sorted.
   Cost write_cost = 0;            // Of the writes that the planner has queued.
-  Cost request_cost = kRequestCost;
+  Cost request_cost = 0;
+  bool is_urgent = false;  // Rows or another shard need extents that the overlay holds.
 };
 
 // Divides the table pages into those that a checkpoint merges and those whose changes it adds to
@@ -36,11 +34,11 @@ class CheckpointPlanner {
   // In a large store, each row costs about a microsecond of cache misses.
   static constexpr std::uint64_t kMaxStepRowCount = 1024;
 
-  CheckpointPlanner(StoreState& state, BackgroundQueue& queue, OverlayOptions options);
+  CheckpointPlanner(StoreState& state, BackgroundQueue& queue, std::uint64_t entry_limit);
 
   // Call it after ChunkTable::assign_extents(). Recovery is certain to replay the batches before
-  // `end_batch`.
-  void start_planning(Generation& generation, std::uint64_t end_batch);
+  // `end_batch`. `request_cost` is that of a scattered write request.
+  void start_planning(Generation& generation, std::uint64_t end_batch, Cost request_cost);
   // Does a bounded amount of work. Call it until it returns the plan.
   std::optional<CheckpointPlan> continue_planning();
 
@@ -49,23 +47,11 @@ class CheckpointPlanner {
     std::uint64_t row_count = 0;
     std::uint64_t block_count = 0;
   };
-  struct Limits {
-    std::uint64_t free_extent_count = 0;    // What this checkpoint can allocate.
-    std::uint64_t max_extent_count = 0;     // What the overlay may hold after this checkpoint.
-    std::uint64_t target_extent_count = 0;  // What runs may fill it to.
-    std::uint64_t target_entry_count = 0;
-  };
 
   void count_changes();
-  [[nodiscard]] Limits compute_limits() const;
-  [[nodiscard]] double compute_merge_quota(const Limits& limits) const;
-  [[nodiscard]] std::uint64_t compute_added_block_count() const;
-  [[nodiscard]] std::uint64_t get_stored_block_count() const;
-  [[nodiscard]] static std::uint64_t compute_block_capacity(const Limits& limits);
-  [[nodiscard]] bool is_overlay_sparse(const Limits& limits) const;
-  [[nodiscard]] std::uint64_t compute_summary_extent_count() const;
-  [[nodiscard]] std::uint64_t compute_summary_entry_count() const;
-  [[nodiscard]] bool exceeds_limits(const Limits& limits) const;
+  void select_merges(const OverlayBudget& budget);
+  void set_run_limits(const OverlayBudget& budget);
+  [[nodiscard]] OverlayGrowth estimate_growth() const;
   void merge_page(std::uint32_t page);
   // Returns false if all of the overlay's pages are merging already.
   bool merge_next_page();
@@ -73,6 +59,7 @@ class CheckpointPlanner {
   bool write_next_pages();
   void write_run();
   void write_row(RowIndex index, const Row& row);
+  std::uint64_t select_run_blocks(RowIndex index, std::uint64_t data_mask);
   std::uint32_t add_to_run(const Buffer& block);
   void write_summary();
   void queue_write(std::uint64_t offset, const Buffer& data);
@@ -80,9 +67,13 @@ class CheckpointPlanner {
   StoreState& state_;
   Overlay& overlay_;
   BackgroundQueue& queue_;
-  OverlayOptions options_;
+  std::uint64_t entry_limit_;
   std::uint32_t cursor_ = 0;  // The next page to merge.
   double merge_credit_ = 0;   // In blocks.
+  // From a light generation until the overlay is half full, later idle time may pay for the merges.
+  bool absorbs_burst_ = true;
+  double run_share_ = 1;  // Of the last generation's blocks, those that were selected for its run.
+  RecentBlockFilter recent_blocks_;
 
   // The state of one checkpoint.
   struct Step {
@@ -94,8 +85,10 @@ class CheckpointPlanner {
     std::size_t merged_overlay_page_count = 0;
     std::uint32_t next_page = 0;  // Of `changes`, to be written.
     std::uint64_t run_block_limit = 0;
-    int min_in_place_count = 0;  // Of consecutive blocks.
-    bool adds_only_rewritten_blocks = false;
+    // The fewest consecutive blocks that go in place, and the same for recently written ones.
+    int min_in_place_count = 0;
+    int min_recent_in_place_count = 0;
+    std::uint64_t selected_block_count = 0;  // For the run, whether or not it has room.
     std::vector<Buffer> run_blocks;
     std::vector<ExtentIndex> run_extents;
     std::uint32_t run_location = 0;  // Of the last extent.

@@ -10,6 +10,11 @@ namespace {
 
 constexpr std::size_t kMinQueueDepth = 2;
 constexpr std::size_t kMaxQueueDepth = 32;
+// A generation with fewer blocks in each batch comes from tenants that wait for single writes.
+constexpr std::uint64_t kMinDeepBatchBlockCount = 8;
+// For them, a checkpoint makes one small request at a time until it lags this far.
+constexpr double kMaxYieldingLag = 0.25;
+constexpr std::uint64_t kYieldingRequestSize = 64 * kKiB;
 // The blocks of metadata that one step queues.
 constexpr std::size_t kMaxStepBlockCount = kBlocksPerChunk;
 
@@ -24,8 +29,9 @@ Checkpointer::Checkpointer(Runtime& runtime, FailStopDisk& disk, StoreState& sta
       on_progress_(std::move(on_progress)),
       on_finished_(std::move(on_finished)),
       queue_(disk, [this] { advance(); }),
-      planner_(state, queue_, options),
+      planner_(state, queue_, options.entry_limit),
       merger_(runtime, state, checksums, queue_, [this] { advance(); }),
+      probe_(runtime, disk, state, options.request_cost),
       planning_timer_(runtime) {}
 
 void Checkpointer::try_start(std::uint64_t durable_batch) {
@@ -33,6 +39,7 @@ void Checkpointer::try_start(std::uint64_t durable_batch) {
   ChunkTable& table = state_.table;
   if (generation_ != nullptr || is_writing_second_copies_ || !state_.overlay.try_release_extents())
     return;
+  table.reclaim_lent_extents(state_.overlay.get_extent_count());
   if (table.get_sealed_generation_count() == 0) return;
   Generation& oldest = table.get_oldest_generation();
   if (oldest.last_batch > durable_batch || oldest.active_read_count > 0) return;
@@ -40,9 +47,18 @@ void Checkpointer::try_start(std::uint64_t durable_batch) {
   generation_ = &oldest;
   table.release_extents();
   table.assign_extents();
+  const std::uint64_t batch_count = oldest.last_batch - state_.superblock.last_batch;
+  is_yielding_ =
+      oldest.is_light || oldest.stored_block_count < kMinDeepBatchBlockCount * batch_count;
+  // Such tenants would notice the probe's bursts, and checkpoints do not limit their rate.
+  if (is_yielding_ || !probe_.try_start(oldest, [this] { start_planning(); })) start_planning();
+}
+
+void Checkpointer::start_planning() {
   queue_.reset_progress();
-  planner_.start_planning(oldest, get_end_batch());
-  if (oldest.changed_row_count <= CheckpointPlanner::kMaxStepRowCount) return continue_planning();
+  planner_.start_planning(*generation_, get_end_batch(), probe_.get_request_cost());
+  if (generation_->changed_row_count <= CheckpointPlanner::kMaxStepRowCount)
+    return continue_planning();
   planning_timer_.start(Duration(1), [this] { continue_planning(); });
 }
 
@@ -50,6 +66,7 @@ void Checkpointer::try_start(std::uint64_t durable_batch) {
 void Checkpointer::continue_planning() {
   const std::optional<CheckpointPlan> plan = planner_.continue_planning();
   if (!plan) return planning_timer_.start(Duration(1), [this] { continue_planning(); });
+  if (plan->is_urgent) is_yielding_ = false;
   total_cost_ = plan->write_cost + merger_.start_merges(*generation_, *plan);
   advance();
 }
@@ -57,7 +74,7 @@ void Checkpointer::continue_planning() {
 void Checkpointer::advance() {
   if (is_writing_second_copies_) return write_second_copies();
   do {
-    queue_.start_operations(compute_queue_depth());
+    start_operations();
   } while (
       !queue_.has_queued_operations() &&
       (merger_.is_finished() ? queue_array_blocks() : merger_.queue_operations(get_end_batch())));
@@ -74,13 +91,26 @@ std::uint64_t Checkpointer::get_end_batch() const {
 }
 
 // Tenant I/O queues behind checkpoint writes, so the depth rises only as the log gets ahead.
-std::size_t Checkpointer::compute_queue_depth() const {
+void Checkpointer::start_operations() {
+  const double lag = compute_lag();
+  if (is_yielding_ && lag < kMaxYieldingLag && !is_bug_injected("merge_without_yielding"))
+    return queue_.start_operations(kMinQueueDepth, kYieldingRequestSize);
+  queue_.start_operations(
+      kMinQueueDepth + static_cast<std::size_t>(lag * (kMaxQueueDepth - kMinQueueDepth)),
+      kChunkSize);
+}
+
+double Checkpointer::compute_lag() const {
+  ChunkTable& table = state_.table;
+  const double open_share =
+      std::max(static_cast<double>(state_.log_end.log_area_offset) /
+                   static_cast<double>(state_.get_geometry().log_area_size),
+               static_cast<double>(table.get_open_generation().direct_extent_count) /
+                   static_cast<double>(table.get_direct_extent_limit()));
   const double logged_generation_count =
-      static_cast<double>(state_.table.get_sealed_generation_count() - 1) +
-      static_cast<double>(state_.log_end.log_area_offset) /
-          static_cast<double>(state_.get_geometry().log_area_size);
-  const double lag = std::clamp(logged_generation_count - state_.checkpoint_progress, 0.0, 1.0);
-  return kMinQueueDepth + static_cast<std::size_t>(lag * (kMaxQueueDepth - kMinQueueDepth));
+      static_cast<double>(table.get_sealed_generation_count() - (generation_ == nullptr ? 0 : 1)) +
+      open_share;
+  return std::clamp(logged_generation_count - state_.checkpoint_progress, 0.0, 1.0);
 }
 
 bool Checkpointer::queue_array_blocks() {
@@ -176,7 +206,7 @@ bool Checkpointer::queue_second_copies() {
 // The next checkpoint writes to the same slots, so it waits for these writes.
 void Checkpointer::write_second_copies() {
   do {
-    queue_.start_operations(kMaxQueueDepth);
+    start_operations();
   } while (!queue_.has_queued_operations() && queue_second_copies());
   if (!queue_.is_idle()) return;
   flushes_second_copies_ ? disk_.flush([this] { finish_checkpoint(); }) : finish_checkpoint();

@@ -8,11 +8,17 @@
 #include "storage/engine/background_queue.h"
 #include "storage/engine/checkpoint_planner.h"
 #include "storage/engine/checksum_cache.h"
+#include "storage/engine/disk_cost_probe.h"
 #include "storage/engine/fail_stop_disk.h"
 #include "storage/engine/page_merger.h"
 #include "storage/engine/store_state.h"
 
 namespace bulkhead::storage {
+
+struct OverlayOptions {
+  std::uint64_t entry_limit = 0;
+  std::optional<Cost> request_cost;  // It is measured if it has no value.
+};
 
 // Writes the oldest generation's blocks and metadata, flushes, and then replaces the superblock.
 // Until then, the log or the previous checkpoint's overlay has every block that it changes.
@@ -35,10 +41,13 @@ class Checkpointer {
   void rewrite_superblock(Callback on_durable);
 
  private:
+  void start_planning();
   void continue_planning();
   void advance();
   [[nodiscard]] std::uint64_t get_end_batch() const;
-  [[nodiscard]] std::size_t compute_queue_depth() const;
+  void start_operations();
+  // How far the log is ahead of the checkpoint, in generations, from 0 to 1.
+  [[nodiscard]] double compute_lag() const;
   // Returns false if no block of the manifest's arrays remains to be written.
   bool queue_array_blocks();
   void write_manifest();
@@ -59,12 +68,14 @@ class Checkpointer {
   BackgroundQueue queue_;
   CheckpointPlanner planner_;
   PageMerger merger_;
+  DiskCostProbe probe_;
   Timer planning_timer_;
 
   std::deque<std::pair<std::optional<Superblock>, Callback>> superblock_writes_;
   std::uint64_t durable_batch_ = 0;
   Generation* generation_ = nullptr;  // Null between checkpoints.
   Cost total_cost_ = 0;
+  bool is_yielding_ = false;
   bool is_writing_second_copies_ = false;
   bool flushes_second_copies_ = false;
 };

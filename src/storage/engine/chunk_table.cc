@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/saturating.h"
+
 namespace bulkhead::storage {
 namespace {
 
@@ -71,10 +73,15 @@ std::uint64_t ChunkTable::compute_min_row_limit(std::uint64_t overlay_extent_cou
   std::uint64_t count = get_used_row_count();
   for (const Generation& generation : generations_)
     count = std::max(count, generation.peak_row_count);
-  if (overlay_extent_count == 0) return count;
-  return std::max(count, assigned_extent_count_ + overlay_extent_count +
-                             std::max(generations_.front().filled_row_count,
-                                      filled_row_limit_ + kMaxRowsPerMutation));
+  if (overlay_extent_count <= lent_extent_count_) return count;
+  return std::max(count, count_needed_row_extents(generations_.front()) + overlay_extent_count -
+                             lent_extent_count_);
+}
+
+// A log of format 2 may exceed the limit.
+std::uint64_t ChunkTable::count_needed_row_extents(const Generation& next) const {
+  return assigned_extent_count_ +
+         std::max(next.filled_row_count, filled_row_limit_ + kMaxRowsPerMutation);
 }
 
 RowIndex ChunkTable::create_row(std::uint64_t layer_id, std::uint32_t chunk_index, bool inherits) {
@@ -126,15 +133,36 @@ void ChunkTable::set_extent(RowIndex index, ExtentIndex extent,
   }
 }
 
-bool ChunkTable::has_free_spare_extent() const {
+std::uint64_t ChunkTable::count_held_spare_extents() const {
   std::uint64_t held_count = reserved_extent_count_;
   for (const Generation& generation : generations_) held_count += generation.direct_extent_count;
-  return held_count < spare_extent_count_ && !extents_.is_full();
+  return held_count;
+}
+
+bool ChunkTable::has_free_spare_extent() const {
+  return count_held_spare_extents() < get_spare_extent_count() && !extents_.is_full();
 }
 
 std::uint64_t ChunkTable::compute_reserved_extent_count() const {
-  // A log of format 2 may exceed the limit.
-  return std::max(generations_[1].filled_row_count, filled_row_limit_ + kMaxRowsPerMutation);
+  return count_needed_row_extents(generations_[1]) - assigned_extent_count_;
+}
+
+std::uint64_t ChunkTable::compute_lendable_extent_count() const {
+  return std::min(get_overlay_share(), spare_extent_count_ - count_held_spare_extents());
+}
+
+void ChunkTable::lend_spare_extents(std::uint64_t overlay_extent_count) {
+  const std::uint64_t unused_count =
+      subtract_saturating(row_target_, count_needed_row_extents(generations_[1]));
+  lent_extent_count_ = std::clamp(subtract_saturating(overlay_extent_count, unused_count),
+                                  lent_extent_count_, compute_lendable_extent_count());
+}
+
+void ChunkTable::reclaim_lent_extents(std::uint64_t overlay_extent_count) {
+  const std::uint64_t unused_count =
+      subtract_saturating(row_target_, count_needed_row_extents(generations_.front()));
+  lent_extent_count_ =
+      std::min(lent_extent_count_, subtract_saturating(overlay_extent_count, unused_count));
 }
 
 ExtentIndex ChunkTable::allocate_direct_extent() {

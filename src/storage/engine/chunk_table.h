@@ -123,7 +123,8 @@ struct BlockLocation {
 // Only checkpoints release extents and allocate them for logged blocks, so a mutation never waits
 // for space. A checkpoint always finds enough: it needs at most one extent for each row, and later
 // generations and reservations hold at most the spare extents. The overlay borrows extents that no
-// row uses, and each checkpoint leaves compute_reserved_extent_count() of those to the next.
+// row uses, and each checkpoint leaves compute_reserved_extent_count() of those to the next. Beyond
+// them it borrows up to half of the spare extents, so it also exists when every row is in use.
 class ChunkTable {
  public:
   // The table gets its part of the spare extents of `shard_count` shards.
@@ -155,7 +156,15 @@ class ChunkTable {
   }
   // Covers every state since the last checkpoint. Requires that no checkpoint is running.
   [[nodiscard]] std::uint64_t compute_min_row_limit(std::uint64_t overlay_extent_count) const;
-  [[nodiscard]] std::uint64_t get_spare_extent_count() const { return spare_extent_count_; }
+  // Without those that are lent to the overlay.
+  [[nodiscard]] std::uint64_t get_spare_extent_count() const {
+    return spare_extent_count_ - lent_extent_count_;
+  }
+
+  // A generation ends with this many direct writes, well before the spare extents run out.
+  [[nodiscard]] std::uint64_t get_direct_extent_limit() const {
+    return std::max<std::uint64_t>(get_spare_extent_count() / 4, 1);
+  }
 
   [[nodiscard]] bool has_free_row() const { return !rows_.is_full(); }
   RowIndex create_row(std::uint64_t layer_id, std::uint32_t chunk_index, bool inherits);
@@ -203,6 +212,17 @@ class ChunkTable {
   [[nodiscard]] std::uint64_t get_filled_row_limit() const { return filled_row_limit_; }
   // An upper bound on the extents that the checkpoint after the current one adds to rows.
   [[nodiscard]] std::uint64_t compute_reserved_extent_count() const;
+  // The spare extents that the overlay can count on, and those that it could have now.
+  [[nodiscard]] std::uint64_t get_overlay_share() const { return spare_extent_count_ / 2; }
+  [[nodiscard]] std::uint64_t compute_lendable_extent_count() const;
+  // Lends spare extents for an overlay of `overlay_extent_count`, as far as possible.
+  void lend_spare_extents(std::uint64_t overlay_extent_count);
+  // Takes back those that it does not need. Requires that no checkpoint is running, and that the
+  // overlay has no retired extents.
+  void reclaim_lent_extents(std::uint64_t overlay_extent_count);
+  // For recovery, after the replay. That is at least what the last checkpoint needs, because the
+  // replayed direct writes were allocated beside it.
+  void lend_all_extents() { lent_extent_count_ = compute_lendable_extent_count(); }
   ExtentIndex allocate_overlay_extent() { return extents_.allocate(); }
   [[nodiscard]] bool claim_overlay_extent(ExtentIndex extent) { return extents_.claim(extent); }
   void release_overlay_extent(ExtentIndex extent) { extents_.release(extent); }
@@ -239,8 +259,12 @@ class ChunkTable {
   Row& fill_row(RowIndex index, std::uint32_t block_count);
   DirtyChunk& relocate_chunk(RowIndex index, ExtentIndex extent);
   void replace_extent(Row& row, ExtentIndex extent);
+  [[nodiscard]] std::uint64_t count_held_spare_extents() const;
+  // For the rows of the last checkpoint that has begun, and those that the next one may add.
+  [[nodiscard]] std::uint64_t count_needed_row_extents(const Generation& next) const;
 
   std::uint64_t spare_extent_count_;
+  std::uint64_t lent_extent_count_ = 0;
   std::uint64_t filled_row_limit_;
   std::uint64_t row_limit_;
   std::uint64_t row_target_;

@@ -12,7 +12,7 @@ constexpr Duration kMinDrainPause = std::chrono::milliseconds(20);
 constexpr std::uint64_t kMaxIdleRequestCount = 4;
 // An idle store shares its disk with shards that may be busy, so it pauses this many times as long
 // as each draining checkpoint took.
-constexpr int kDrainPauseFactor = 15;
+constexpr int kDrainPauseFactor = 7;
 // Bounds the work of a checkpoint after large trims.
 constexpr std::uint64_t kMaxChangedRowCount = 32 * 1024;
 
@@ -42,10 +42,9 @@ void GenerationScheduler::make_room_for_blocks(std::size_t block_count) {
   if (is_at_row_limit || !log_.has_room_for(0, block_count)) end_generation();
 }
 
-// Checkpoints return the spare extents, so one must start well before they run out.
 void GenerationScheduler::reclaim_spare_extents() {
-  const std::uint64_t spare_count = table_.get_spare_extent_count();
-  if (table_.get_open_generation().direct_extent_count >= spare_count / 4) end_generation();
+  if (table_.get_open_generation().direct_extent_count >= table_.get_direct_extent_limit())
+    end_generation();
 }
 
 void GenerationScheduler::request_checkpoint() {

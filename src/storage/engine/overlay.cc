@@ -22,6 +22,17 @@ std::uint64_t Overlay::get_disk_offset(const OverlayEntry& entry) const {
          entry.location % kBlocksPerChunk * kBlockSize;
 }
 
+std::uint64_t Overlay::count_oldest_pages() const {
+  if (summaries_.empty()) return 0;
+  const std::uint64_t last = std::next(summaries_.begin(), std::ssize(summaries_) / 8)->first;
+  std::uint64_t count = 0;
+  for (const auto& [generation, page_count] : page_counts_) {
+    if (generation > last) break;
+    count += page_count;
+  }
+  return count;
+}
+
 std::size_t Overlay::begin_read() {
   ++read_counts_[get_read_epoch()];
   return get_read_epoch();
@@ -47,6 +58,7 @@ void Overlay::start_merge(std::uint32_t page) {
   BULKHEAD_CHECK(!merged.is_merging, "page={}", page);
   merged.is_merging = true;
   merging_pages_.push_back(page);
+  entry_count_ -= merged.entry_count;
   first_generations_.set_value<std::uint64_t>(page, 0);
   for (const RowEntries& row : *merged.rows) {
     for (const OverlayEntry& entry : row.entries) release_location(entry.location);
@@ -56,7 +68,8 @@ void Overlay::start_merge(std::uint32_t page) {
          (page_counts_.empty() || summaries_.begin()->first < page_counts_.begin()->first)) {
     const SummaryLocation& summary = summaries_.begin()->second;
     for (const ExtentIndex extent : summary.extents) retire_extent(extent);
-    summary_entry_count_ -= summary.entry_count;
+    summary_extent_count_ -= summary.extents.size();
+    summary_weight_ -= summary.weight;
     summaries_.erase(summaries_.begin());
   }
 }
@@ -100,11 +113,13 @@ void Overlay::set_entry(RowIndex index, std::uint32_t block, OverlayEntry entry)
   row.entries.insert(position, entry);
   row.mask |= 1ULL << block;
   ++page.entry_count;
+  ++entry_count_;
 }
 
 void Overlay::add_summary(std::uint64_t generation, SummaryLocation summary) {
   extent_count_ += summary.extents.size();
-  summary_entry_count_ += summary.entry_count;
+  summary_extent_count_ += summary.extents.size();
+  summary_weight_ += summary.weight;
   summaries_[generation] = std::move(summary);
 }
 
@@ -138,7 +153,7 @@ void Overlay::encode(std::string& output) const {
     append_value(output, generation);
     append_value(output, summary.size);
     append_value(output, summary.checksum);
-    append_value(output, summary.entry_count);
+    append_value(output, summary.weight);
     append_array(output, summary.extents);
   }
 }
@@ -161,7 +176,7 @@ bool Overlay::decode(Decoder& decoder) {
     std::uint64_t generation = 0;
     SummaryLocation summary;
     if (!decoder.read_value(generation) || !decoder.read_value(summary.size) ||
-        !decoder.read_value(summary.checksum) || !decoder.read_value(summary.entry_count) ||
+        !decoder.read_value(summary.checksum) || !decoder.read_value(summary.weight) ||
         !decoder.read_array(summary.extents) || summary.size == 0 ||
         summary.extents.size() != SummaryLocation::compute_extent_count(summary.size) ||
         std::ranges::max(summary.extents) >= geometry_.get_extent_count()) {

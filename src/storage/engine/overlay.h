@@ -70,7 +70,8 @@ struct OverlayPage {
 struct SummaryLocation {
   std::uint32_t size = 0;
   Checksum checksum = 0;
-  std::uint32_t entry_count = 0;
+  // The work of replaying it, in rows with one block. Before format 5, every block counted fully.
+  std::uint32_t weight = 0;
   std::vector<ExtentIndex> extents;
 
   static std::uint64_t compute_extent_count(std::uint64_t size) {
@@ -102,12 +103,17 @@ class Overlay {
   // Without the retired extents.
   [[nodiscard]] std::uint64_t get_extent_count() const { return extent_count_; }
   [[nodiscard]] std::uint64_t get_retired_extent_count() const { return retired_extents_.size(); }
-  // The entries of all summaries that a restart would read.
-  [[nodiscard]] std::uint64_t get_summary_entry_count() const { return summary_entry_count_; }
+  [[nodiscard]] std::uint64_t get_summary_extent_count() const { return summary_extent_count_; }
+  // Of the pages that are not merging.
+  [[nodiscard]] std::uint64_t get_entry_count() const { return entry_count_; }
+  // Of all summaries that a restart would read.
+  [[nodiscard]] std::uint64_t get_summary_weight() const { return summary_weight_; }
   [[nodiscard]] const std::map<std::uint64_t, SummaryLocation>& get_summaries() const {
     return summaries_;
   }
 
+  // The pages that must be merged before the oldest eighth of the summaries is freed.
+  [[nodiscard]] std::uint64_t count_oldest_pages() const;
   // Since the start. The extents that a read finds are not reused before this has changed.
   [[nodiscard]] std::uint64_t get_checkpoint_count() const { return checkpoint_count_; }
 
@@ -159,7 +165,9 @@ class Overlay {
   std::vector<std::uint32_t> retired_slots_;
   std::vector<ExtentIndex> retired_extents_;
   std::uint64_t extent_count_ = 0;
-  std::uint64_t summary_entry_count_ = 0;
+  std::uint64_t entry_count_ = 0;
+  std::uint64_t summary_extent_count_ = 0;
+  std::uint64_t summary_weight_ = 0;
   std::uint64_t checkpoint_count_ = 0;
   std::array<std::uint64_t, 2> read_counts_{};  // By epoch, which each checkpoint switches.
 };

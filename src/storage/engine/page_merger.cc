@@ -20,27 +20,16 @@ constexpr std::uint64_t kPageBlockCount = 32;
 constexpr std::size_t kMaxChecksumLoadCount = 16;
 // A read includes up to this many unneeded blocks to save a request.
 constexpr std::uint64_t kMaxReadGap = 8;
-constexpr int kMinDenseBlockCount = kBlocksPerChunk / 4;
 // The progress of reading a merged block and of writing it, assuming that some share a request.
 constexpr Cost kReadProgress = 1;
 constexpr Cost kWriteProgress = 4;
 constexpr Cost kBlockProgress = kReadProgress + kWriteProgress;
+constexpr Cost kPageProgress = 2 * kNeighborRequestCost;
 // The delays before the later attempts to read a block of a run. After the last one, the block
 // fails its checksum in the row's extent and is repaired like any other.
 constexpr std::array<Duration, 4> kRetryDelays = {Duration::zero(), std::chrono::milliseconds(10),
                                                   std::chrono::milliseconds(100),
                                                   std::chrono::milliseconds(500)};
-
-// Whether reading the blocks between those of `mask` and writing all in one request is cheaper.
-bool should_rewrite_span(std::uint64_t mask, Cost planned_request_cost) {
-  // A higher price for requests must not make a few blocks cost a whole chunk.
-  const Cost request_cost =
-      std::popcount(mask) >= kMinDenseBlockCount ? planned_request_cost : kRequestCost;
-  const Cost request_count = std::popcount(mask & ~(mask << 1U));
-  const Cost span_size = std::bit_width(mask) - std::countr_zero(mask);
-  const Cost read_cost = (request_cost + span_size) * 2 / 5;
-  return read_cost + span_size - std::popcount(mask) < (request_count - 1) * request_cost;
-}
 
 }  // namespace
 
@@ -58,7 +47,7 @@ Cost PageMerger::start_merges(const Generation& generation, const CheckpointPlan
   merges_.assign(plan.merges.begin(), plan.merges.end());
   Cost cost = 0;
   for (const PageMerge& merge : merges_) {
-    cost += static_cast<Cost>(merge.block_count) * kBlockProgress + 2 * kRequestCost;
+    cost += static_cast<Cost>(merge.block_count) * kBlockProgress + kPageProgress;
   }
   return cost;
 }
@@ -88,7 +77,7 @@ void PageMerger::load_window(std::uint64_t end_batch) {
     add_page(merges_.front().page, end_batch);
     size += merges_.front().block_count + kPageBlockCount;
     skipped_progress += static_cast<Cost>(merges_.front().block_count) * kBlockProgress;
-    unassigned_progress_ += 2 * kRequestCost;
+    unassigned_progress_ += kPageProgress;
   }
   // Blocks that need no read or no write are done at once.
   skipped_progress -= static_cast<Cost>(sources_.size()) * kBlockProgress;

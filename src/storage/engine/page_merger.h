@@ -73,7 +73,7 @@ class PageMerger {
   Callback on_loaded_;
 
   const Generation* generation_ = nullptr;
-  Cost request_cost_ = kRequestCost;
+  Cost request_cost_ = 0;
   std::deque<PageMerge> merges_;  // Those after the window.
   // The window.
   std::deque<MergedRow> rows_;

@@ -392,6 +392,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Status finish() {
+    state_->table.lend_all_extents();
     completion_(std::move(state_));
     return {};
   }

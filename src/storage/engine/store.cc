@@ -56,7 +56,8 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
         block_writer_(disk_, *state_, log_, generations_),
         checkpointer_(
             runtime, disk_, *state_, checksums_,
-            {options.overlay_entry_limit, options.writes_runs && !disk.is_in_memory()},
+            {options.overlay_entry_limit,
+             disk.is_in_memory() ? options.request_cost.value_or(0) : options.request_cost},
             [this] { log_.schedule_write(); }, [this] { finish_checkpoint(); }),
         reader_(runtime, disk_, *state_, checksums_, block_writer_.get_direct_writes(),
                 [this] { try_checkpoint(); }),

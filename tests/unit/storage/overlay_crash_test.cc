@@ -9,6 +9,7 @@
 #include <string>
 
 #include "common/injected_bug.h"
+#include "storage/engine/disk_costs.h"
 #include "storage/engine/format.h"
 #include "tests/unit/storage/simulated_store.h"
 
@@ -133,7 +134,9 @@ class ScatteredWorkload {
         {.checksum_cache_size = random_.draw_below(20) * kBlockSize,
          .overlay_entry_limit = random_.draw_chance(0.3) ? random_.draw_below(8000)
                                                          : StoreOptions().overlay_entry_limit,
-         .writes_runs = random_.draw_chance(0.9)});
+         .request_cost = random_.draw_chance(0.5)
+                             ? std::nullopt
+                             : std::optional(random_.draw_below(kMaxRequestCost + 1))});
     if (!require(status.ok(), get_message(status))) return false;
     const std::size_t count = mutations_.empty() ? 0 : std::stoull(store_->get_scrub_state());
     require(count >= flushed_count_, "a flushed mutation was lost");
@@ -163,7 +166,8 @@ class ScatteredWorkload {
   void run_steps() {
     for (auto count = random_.draw_between(1, 3000); count > 0 && store_.failure.ok(); --count) {
       submit_mutation(draw_mutation());
-      if (random_.draw_chance(0.2)) start_read();
+      if (random_.draw_chance(0.2)) start_small_read();
+      if (random_.draw_chance(0.02)) continue_sequential_read();
       if (random_.draw_chance(0.05)) {
         store_->flush([this, size = mutations_.size()] { flushed_count_ = size; });
         store_.world.run_for(random_.draw_duration({}, microseconds(2000)));
@@ -223,9 +227,20 @@ class ScatteredWorkload {
     return {first, first + range.length / kBlockSize};
   }
 
-  void start_read() {
+  void start_small_read() {
     const PairId id = random_.draw_element(model_).first;
-    const ByteRange range = draw_range(id, 64 * kKiB);
+    start_read(id, draw_range(id, 64 * kKiB));
+  }
+
+  // These are large enough for the store to read ahead.
+  void continue_sequential_read() {
+    const std::uint64_t length =
+        round_up(random_.draw_between(2 * kChunkSize, kMaxIoSize), kBlockSize);
+    if (next_read_offset_ + length > first_chunk_count_ * kChunkSize) next_read_offset_ = 0;
+    start_read(kPairs[0], {std::exchange(next_read_offset_, next_read_offset_ + length), length});
+  }
+
+  void start_read(PairId id, ByteRange range) {
     store_->read(
         id, range, [this, range, expected = get_tags(id, range)](const ReadResult& result) {
           const bool may_fail = store_.medium.get_options().read_error_probability > 0;
@@ -245,6 +260,7 @@ class ScatteredWorkload {
   std::vector<Mutation> mutations_;  // Since the last recovery.
   ReplicaTags model_;
   std::size_t flushed_count_ = 0;
+  std::uint64_t next_read_offset_ = 0;
   Tag next_tag_ = 1;
   std::string violation_;
   SimulatedStore store_;

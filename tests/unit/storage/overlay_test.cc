@@ -3,11 +3,15 @@
 #include <numeric>
 
 #include "common/injected_bug.h"
+#include "storage/engine/disk_costs.h"
 #include "storage/engine/format.h"
+#include "tests/unit/storage/queued_disk.h"
 #include "tests/unit/storage/simulated_store.h"
 
 namespace bulkhead::storage {
 namespace {
+
+using std::chrono::microseconds;
 
 constexpr PairId kOverlaidPair(7);
 constexpr std::uint64_t kOverlaidSize = 128 * kMiB;
@@ -17,6 +21,13 @@ class OverlayTest : public testing::Test {
  protected:
   void fill_store(std::uint64_t capacity, StoreOptions options = {}) {
     store_.emplace(capacity);
+    if (timing_) {
+      store_->medium.get_options() = {.latency = {microseconds(40), microseconds(40)},
+                                      .flush_latency = {microseconds(60), microseconds(60)}};
+      store_->wrap_disk = [this](Disk& disk) -> Disk& {
+        return queued_disk_.emplace(store_->world, disk, *timing_);
+      };
+    }
     ASSERT_TRUE(store_->open(std::move(options)).ok());
     ASSERT_TRUE((*store_)->create_replica(kOverlaidPair, kOverlaidSize, "").ok());
     std::iota(tags_.begin(), tags_.end(), Tag{1});
@@ -28,13 +39,33 @@ class OverlayTest : public testing::Test {
     take_counters();
   }
 
-  void overwrite_blocks(std::uint64_t count) {
+  void write_span(std::uint64_t block, std::uint64_t block_count) {
+    const auto span = std::span(tags_).subspan(block, block_count);
+    for (Tag& tag : span) tag += tags_.size();
+    store_->write(kOverlaidPair, block * kBlockSize, Tags(span.begin(), span.end()));
+    (*store_)->commit(kOverlaidPair, (*store_)->find_replica(kOverlaidPair)->last_sequence);
+  }
+
+  void overwrite_blocks(std::uint64_t count, std::uint64_t span_length = 1,
+                        std::uint64_t writes_per_batch = 32) {
     for (std::uint64_t i = 1; i <= count; ++i) {
-      const std::uint64_t block = random_.draw_below(tags_.size());
-      store_->write(kOverlaidPair, block * kBlockSize, {tags_[block] += tags_.size()});
-      (*store_)->commit(kOverlaidPair, (*store_)->find_replica(kOverlaidPair)->last_sequence);
-      ASSERT_TRUE(i % 32 != 0 || store_->flush());
+      write_span(span_length * random_.draw_below(tags_.size() / span_length), span_length);
+      ASSERT_TRUE(i % writes_per_batch != 0 || store_->flush());
     }
+  }
+
+  // Reads 1 MiB at a time from `offset`, all at once.
+  void verify_large_reads(std::uint64_t offset, std::uint64_t count) {
+    std::uint64_t finished_count = 0;
+    for (std::uint64_t start = offset; start < offset + count * kMiB; start += kMiB) {
+      (*store_)->read(kOverlaidPair, {start, kMiB}, [&, start](const ReadResult& content) {
+        ++finished_count;
+        wrong_read_count_ +=
+            !std::ranges::equal(extract_tags(start, content),
+                                std::span(tags_).subspan(start / kBlockSize, kMiB / kBlockSize));
+      });
+    }
+    ASSERT_TRUE(store_->world.run_until([&] { return finished_count == count; }));
   }
 
   [[nodiscard]] Tags get_chunk_tags(std::uint64_t offset) const {
@@ -51,7 +82,10 @@ class OverlayTest : public testing::Test {
   sim::Medium::Counters take_counters() { return std::exchange(store_->medium.get_counters(), {}); }
 
   sim::Random random_{1};
+  std::uint64_t wrong_read_count_ = 0;
   Tags tags_ = Tags(kOverlaidSize / kBlockSize);
+  std::optional<QueuedDisk::Timing> timing_;  // With it, the store must not restart.
+  std::optional<QueuedDisk> queued_disk_;
   std::optional<SimulatedStore> store_;
 };
 
@@ -67,21 +101,125 @@ TEST_F(OverlayTest, FullOverlayNeedsFewRequestsForEachWrite) {
 }
 
 TEST_F(OverlayTest, LargeOverlayTakesWritesOfSeveralBlocksInRuns) {
-  fill_store(kOverlaidSize * 3 / 2);
+  fill_store(kOverlaidSize * 3 / 2, {.request_cost = kDefaultRequestCost});
   const std::uint64_t write_count = tags_.size() / 4;
   for (int pass = 0; pass < 2; ++pass) {
     take_counters();
-    for (std::uint64_t i = 1; i <= write_count; ++i) {
-      Tag* first = &tags_[4 * random_.draw_below(write_count)];
-      for (Tag& tag : std::span(first, 4)) tag += tags_.size();
-      store_->write(kOverlaidPair, (first - tags_.data()) * kBlockSize, Tags(first, first + 4));
-      (*store_)->commit(kOverlaidPair, (*store_)->find_replica(kOverlaidPair)->last_sequence);
-      ASSERT_TRUE(i % 4 != 0 || store_->flush());
-    }
+    overwrite_blocks(write_count, 4, 4);
   }
   // This includes the second copies of the metadata, which frequent checkpoints write.
   const std::uint64_t log_write_count = write_count / 4;
   EXPECT_LT(take_counters().write_count - log_write_count, write_count * 4 / 5);
+  verify_content();
+}
+
+TEST_F(OverlayTest, MeasuredRequestCostDecidesWhereWritesOfSeveralBlocksGo) {
+  timing_.emplace();
+  fill_store(kOverlaidSize * 3 / 2);
+  // For each written block, once the store has adapted. Only merges of runs read.
+  const auto count_read_blocks = [&](Duration write_request_time) {
+    timing_->write_request_time = write_request_time;
+    for (const Duration end = store_->world.get_time() + std::chrono::seconds(3);
+         store_->world.get_time() < end;) {
+      overwrite_blocks(64, 4, 16);
+      store_->world.run_for(std::chrono::milliseconds(30));
+    }
+    overwrite_blocks(tags_.size() / 4, 4, 16);
+    take_counters();
+    overwrite_blocks(tags_.size() / 4, 4, 16);
+    return static_cast<double>(take_counters().read_bytes) / kOverlaidSize;
+  };
+  EXPECT_LT(count_read_blocks(microseconds(6)), 0.2);
+  EXPECT_GT(count_read_blocks(microseconds(100)), 0.6);
+  verify_content();
+}
+
+TEST_F(OverlayTest, FullStoreAbsorbsRewritesOfAFewBlocks) {
+  fill_store(kOverlaidSize, {.request_cost = 4});
+  constexpr std::uint64_t kWriteCount = 16384;
+  constexpr std::uint64_t kHotBlockCount = 64;
+  for (std::uint64_t i = 1; i <= kWriteCount; ++i) {
+    write_span(tags_.size() / kHotBlockCount * (i % kHotBlockCount), 1);
+    ASSERT_TRUE(i % kHotBlockCount != 0 || store_->flush());
+  }
+  const std::uint64_t generation_count =
+      kWriteCount * kBlockSize / Geometry::compute(kOverlaidSize).log_area_size;
+  const std::uint64_t log_write_count = kWriteCount / kHotBlockCount;
+  EXPECT_LT(take_counters().write_count - log_write_count, generation_count * kHotBlockCount / 2);
+  verify_content();
+}
+
+TEST_F(OverlayTest, FullStoreKeepsScatteredAndDirectWritesThroughRestarts) {
+  fill_store(kOverlaidSize);
+  for (int round = 0; round < 20; ++round) {
+    overwrite_blocks(random_.draw_between(500, 1500));
+    overwrite_blocks(random_.draw_between(1, 60), kBlocksPerChunk, 100);
+    overwrite_blocks(random_.draw_below(600));
+    ASSERT_TRUE(store_->flush());
+    ASSERT_TRUE(round % 2 == 0 || store_->restart().ok());
+  }
+  verify_content();
+}
+
+TEST_F(OverlayTest, SequentialReaderNeedsFewRequestsForAFullOverlay) {
+  fill_store(kOverlaidSize * 3 / 2, {.request_cost = kDefaultRequestCost});
+  overwrite_blocks(tags_.size());
+  store_->world.run_for(std::chrono::milliseconds(500));
+  take_counters();
+  for (std::uint64_t offset = 0; offset < kOverlaidSize; offset += 8 * kMiB)
+    verify_large_reads(offset, 8);
+  const auto counters = take_counters();
+  EXPECT_EQ(wrong_read_count_, 0);
+  EXPECT_LT(counters.read_count, 12 * kOverlaidSize / kMiB);
+  EXPECT_GT(counters.read_bytes, kOverlaidSize * 11 / 10) << "the overlay is not full";
+  EXPECT_LT(counters.read_bytes, kOverlaidSize * 5 / 4);
+}
+
+TEST_F(OverlayTest, CheckpointEndsWhatWasReadAhead) {
+  for (const bool has_bug : {false, true}) {
+    set_injected_bugs(has_bug ? "keep_outdated_read_ahead" : "");
+    fill_store(kOverlaidSize * 3 / 2, {.request_cost = kDefaultRequestCost});
+    // Each round replaces the runs of the last, so their extents are reused at once.
+    const auto rewrite_blocks = [&] {
+      for (int round = 0; round < 6; ++round) {
+        for (std::uint64_t block = 0; block < 16 * kMiB / kBlockSize; block += 16)
+          write_span(block, 1);
+        ASSERT_TRUE(store_->flush());
+      }
+      store_->world.run_for(std::chrono::milliseconds(100));
+    };
+    rewrite_blocks();
+    for (std::uint64_t offset = 0; offset < 16 * kMiB; offset += 4 * kMiB) {
+      verify_large_reads(offset, 4);
+      rewrite_blocks();
+    }
+    EXPECT_EQ(std::exchange(wrong_read_count_, 0) > 0, has_bug);
+  }
+  set_injected_bugs("");
+}
+
+TEST_F(OverlayTest, MergesYieldToSingleWrites) {
+  timing_ = {.block_time = microseconds(6)};
+  fill_store(kOverlaidSize * 3 / 2);
+  const auto measure_p99 = [&] {
+    std::vector<Duration> latencies(4000);
+    for (Duration& latency : latencies) {
+      const Duration start = store_->world.get_time();
+      overwrite_blocks(1, 1, 1);
+      latency = store_->world.get_time() - start;
+      store_->world.run_for(random_.draw_duration(microseconds(200), microseconds(600)));
+    }
+    std::ranges::sort(latencies);
+    return latencies[latencies.size() * 99 / 100].count();
+  };
+  overwrite_blocks(tags_.size());
+  store_->world.run_for(std::chrono::milliseconds(50));
+  take_counters();
+  const auto p99 = measure_p99();
+  EXPECT_GT(take_counters().read_bytes, 2000 * kBlockSize) << "nothing was merged";
+  set_injected_bugs("merge_without_yielding");
+  EXPECT_LT(p99, measure_p99() * 3 / 4);
+  set_injected_bugs("");
   verify_content();
 }
 
@@ -132,6 +270,42 @@ TEST_F(OverlayTest, EntryLimitBoundsWhatARestartReads) {
     verify_content();
   }
   EXPECT_LE(read_counts[1], read_counts[0] + 8);
+}
+
+// The most written blocks during 300 uniform writes to a sparse store of 64 table pages.
+std::uint64_t measure_peak_block_count(std::uint64_t entry_limit, std::uint64_t capacity_percent) {
+  constexpr std::uint64_t kChunkCount = 64 * kRowsPerTablePage;
+  SimulatedStore store(kChunkCount * capacity_percent / 100 * kChunkSize);
+  EXPECT_TRUE(
+      store.open({.overlay_entry_limit = entry_limit, .request_cost = 0, .log_size_limit = 0})
+          .ok());
+  EXPECT_TRUE(store->create_replica(kOverlaidPair, kChunkCount * kChunkSize, "").ok());
+  const auto write_block = [&](std::uint64_t chunk_index) {
+    store.write(kOverlaidPair, chunk_index * kChunkSize, {1});
+    const Sequence sequence = store->find_replica(kOverlaidPair)->last_sequence;
+    store->commit(kOverlaidPair, sequence);
+    EXPECT_TRUE(std::uint64_t{sequence} % 30 != 0 || store.flush());
+  };
+  for (std::uint64_t index = 0; index < kChunkCount; ++index) write_block(index);
+  store.run_until_idle();
+  sim::Random random(1);
+  std::uint64_t peak_count = 0;
+  for (int round = 0; round < 160; ++round) {
+    store.medium.get_counters() = {};
+    for (int i = 0; i < 300; ++i) write_block(random.draw_below(kChunkCount));
+    peak_count = std::max(peak_count, store.medium.get_counters().written_bytes / kBlockSize);
+  }
+  return peak_count;
+}
+
+TEST(OverlayPacingTest, NoCheckpointMergesMostPagesAtOnce) {
+  for (const bool has_bug : {false, true}) {
+    set_injected_bugs(has_bug ? "merge_without_deadline" : "");
+    // The first store reaches the limit of entries, and the second that of extents.
+    EXPECT_EQ(measure_peak_block_count(100'000, 150) > 900, has_bug);
+    EXPECT_EQ(measure_peak_block_count(StoreOptions().overlay_entry_limit, 100) > 900, has_bug);
+  }
+  set_injected_bugs("");
 }
 
 TEST_F(OverlayTest, RunOutlivesAReadThatBeganBeforeItsMerge) {
