@@ -66,7 +66,7 @@ overcommitted, and 24 pairs shared a domain.
 A cutover from the mirror that needs no failover before it would save a third of them.
 
 **70% written is beyond the limit.** The survivors must hold 1.5 × 92% × 70% = 96.6% of their capacity, and a disk admits no thin member into its last 4%.
-With credits and uneven disks, the limit is about 65%.
+With credits and uneven disks, the limit was about 65%, until [that reserve went](thin-provisioning.md).
 
 ## Wrong guesses in the scenario
 

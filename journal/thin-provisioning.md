@@ -11,8 +11,11 @@ After the loss of one of three domains, the survivors of a zone that is 92% prov
 | An idle credit could stay at twice its floor | It returns to the floor |
 | A credit that was fetched ahead lowered the reported room, and placement then evicted standbys | Such a credit takes only idle space, and placement evicts nothing for fullness |
 | Standbys could use 90% of the unused space, so 12 of 103 volumes had none | They may use nearly all |
+| The first overwrite of a new pairing asked for a chunk of credit, before it knew that the mirror had the row | A request with a query asks only for what the primary lacks |
 
-With all but the last change, 2 of 68 writers waited.
+Without the last two changes, 2 of 68 writers waited, because 12 volumes had no standby. A margin of 0.25% for new standbys still left 3 without: a volume is 2.8% of these disks, and the fullest have 2 MiB to spare.
+The last 2 writers waited because the scenario began while standbys were still filling. I had blamed the needless credit, whose gain by itself is therefore not measured.
+With every standby current, three runs on a loaded machine had no waiting writer, and longest write stalls of 0.99, 0.98 and 0.94 s.
 
 A standby becomes a cached copy after 15 s without a source, which is when its volume is degraded and needs it most. The controller's hint now ranks it above the standbys of healthy volumes.
 

@@ -60,8 +60,9 @@ std::uint64_t CreditManager::compute_debit(const Replica& replica, const Member&
 }
 
 bool CreditManager::can_write(Replica& replica, ByteRange range, bool is_trim) {
+  PairCredits& credits = replica.get_progress().credits;
   bool has_credits = true;
-  for (Member& member : replica.get_progress().credits.members) {
+  for (Member& member : credits.members) {
     const std::uint64_t usable_bytes = member.account.get_usable_bytes();
     if (range.length + 2 * kChunkSize <= usable_bytes) continue;
     std::uint64_t needed_bytes = compute_debit(replica, member, range, is_trim);
@@ -71,9 +72,11 @@ bool CreditManager::can_write(Replica& replica, ByteRange range, bool is_trim) {
       member.known_rows.reopen_queries();
     const auto first_index =
         member.is_mirror ? member.known_rows.find_open_query(range) : std::nullopt;
-    // A need that the answer will refute must cause no eviction and no purge.
-    if (first_index && member.is_for_pins)
-      needed_bytes = store_.compute_newly_pinned_bytes(replica.get_id(), range);
+    // A need that the answer will refute must take no standby's space and cause no purge.
+    if (first_index) {
+      needed_bytes = compute_debit(
+          replica, credits.get_member(/*is_mirror=*/false, member.is_for_pins), range, is_trim);
+    }
     request_credit(replica, member, needed_bytes, first_index);
   }
   return has_credits;

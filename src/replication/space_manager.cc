@@ -131,7 +131,8 @@ std::uint64_t SpaceManager::compute_room_shortage(std::uint64_t percent) const {
 
 std::uint64_t SpaceManager::compute_idle_bytes() const {
   std::uint64_t stored_bytes = store_.get_set_aside_bytes();
-  for (const PairId id : standby_ids_) {
+  for (const PairId id : list_evictable_ids()) {
+    if (cached_ids_.contains(id) && get_volume_health(id) == VolumeHealth::kHealthy) continue;
     stored_bytes += subtract_saturating(store_.get_head_row_bytes(id),
                                         store_.find_replica(id)->get_committed_bytes());
   }

@@ -353,6 +353,14 @@ TEST_F(ThinPromotionTest, NeedsNoRoomBeyondTheRowsOfTheStandby) {
   expect_no_uncredited_write(2);
 }
 
+// The next standby of the disk may need that room.
+TEST_F(ThinPromotionTest, OverwritesTakeNoCreditFromTheLastRoom) {
+  ASSERT_TRUE(get_store(2).set_credit(kFillerId, 4 * kThinSize - 28 * kMiB, false).ok());
+  promote_copy(/*may_overcommit=*/true);
+  write_chunks(0, 1, 'b');
+  EXPECT_EQ(get_credit(2), 0);
+}
+
 TEST_F(ThinPromotionTest, IsRefusedWithoutRoomForTheRows) {
   ASSERT_TRUE(
       get_store(2).set_credit(kFillerId, 4 * kThinSize - 25 * kMiB + kChunkSize, false).ok());
