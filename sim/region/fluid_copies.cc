@@ -7,8 +7,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A copy sends nothing while it connects and compares chunks, nor from its seal to the commit.
-constexpr Duration kSetupTime = milliseconds(3);
+// A copy sends nothing from its seal to the commit.
 constexpr Duration kCutoverTime = milliseconds(10);
 // A running copy sends the blocks that are written. One that resumes sends their 256 KiB chunks, of
 // which, with skewed addresses, three of four writes find theirs dirty already.
@@ -56,23 +55,46 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
         (copy.purpose == pb::CopyGrant::STANDBY) != (grant.purpose() == pb::CopyGrant::STANDBY) &&
         copy.state != pb::CopyReport::CUTTING_OVER;
     if (restarts && copy.has_begun) {
-      progress_copy(id, copy);
+      progress_copy(server, id, copy);
       meter_.add_rate(-std::exchange(copy.wire_rate, 0), now_);
       copy.has_begun = false;
+    }
+    if (grant.purpose() == pb::CopyGrant::STANDBY) {
+      copy.usable_rate = {};
+    } else {
+      progress_copy(server, id, copy);
+      copy.usable_rate.set_granted_rate(grant.bytes_per_second(), now_);
     }
     copy.granted_rate = grant.bytes_per_second();
     copy.purpose = grant.purpose();
     copy.may_overcommit = grant.may_overcommit();
-    if (is_new || restarts) schedule_copy_event(server, id, kSetupTime, &FluidZone::begin_copy);
+    if (is_new || restarts)
+      schedule_copy_event(server, id, options_.copy_setup_time, &FluidZone::begin_copy);
     if (is_new || is_changed) update_copy(server, id);
   }
   if (state.copies.empty()) return;
+  share_hardware(server);
   schedule_event(std::max(expires_at - now_, Duration()), [this, server] {
     if (now_ < servers_[server].grants_expire_at) return;
     std::vector<PairId> ids;
     for (const auto& [id, copy] : servers_[server].copies) ids.push_back(id);
     for (const PairId id : ids) update_copy(server, id);
   });
+}
+
+void FluidZone::share_hardware(std::size_t source) {
+  Server& state = servers_[source];
+  if (std::isinf(state.hardware_rate)) return;
+  std::vector<PairId> ids;
+  double rate = 0;
+  for (const auto& [id, copy] : state.copies) {
+    if (copy.state == pb::CopyReport::CUTTING_OVER) continue;
+    ids.push_back(id);
+    rate += static_cast<double>(copy.granted_rate);
+  }
+  const double use = state.hardware_rate / std::max(rate, state.hardware_rate);
+  if (std::exchange(state.outbound_use, use) == use) return;
+  for (const PairId id : ids) update_copy(source, id);
 }
 
 void FluidZone::begin_copy(std::size_t source, PairId id) {
@@ -192,7 +214,7 @@ double FluidZone::get_dirty_rate(PairId id) const {
   return volume.degraded_at ? 0 : volume.writes_per_second * kMeanWriteBytes;
 }
 
-void FluidZone::progress_copy(PairId id, Copy& copy) {
+void FluidZone::progress_copy(std::size_t source, PairId id, Copy& copy) {
   const double elapsed_seconds = to_seconds(now_ - std::exchange(copy.updated_at, now_));
   const auto found = servers_[copy.target].candidates.find(id);
   if (!copy.has_begun || found == servers_[copy.target].candidates.end() ||
@@ -201,7 +223,10 @@ void FluidZone::progress_copy(PairId id, Copy& copy) {
   }
   Candidate& candidate = found->second;
   const auto stored_bytes = static_cast<double>(get_volume(id).stored_bytes);
-  const double sent_bytes = copy.wire_rate * kWireEfficiency * elapsed_seconds;
+  const double wire_bytes = copy.wire_rate * elapsed_seconds;
+  servers_[source].wire_bytes += wire_bytes;
+  copy.usable_rate.add_sent_bytes(wire_bytes);
+  const double sent_bytes = wire_bytes * kWireEfficiency;
   candidate.stored_bytes = std::min(stored_bytes, candidate.stored_bytes + sent_bytes);
   candidate.missing_bytes =
       std::clamp(candidate.missing_bytes + get_dirty_rate(id) * elapsed_seconds - sent_bytes, 0.0,
@@ -213,18 +238,20 @@ void FluidZone::update_copy(std::size_t source, PairId id) {
   if (copy.state == pb::CopyReport::CUTTING_OVER) return;
   if (is_grant_void(source, id, copy)) return end_copy(source, id);
   if (!copy.has_begun) return;
-  progress_copy(id, copy);
+  progress_copy(source, id, copy);
   meter_.add_rate(-std::exchange(copy.wire_rate, 0), now_);
   copy.event_id = 0;
   const auto found = servers_[copy.target].candidates.find(id);
   if (!are_connected(source, copy.target) || found == servers_[copy.target].candidates.end()) {
     copy.has_begun = false;
-    return schedule_copy_event(source, id, kSetupTime, &FluidZone::begin_copy);
+    return schedule_copy_event(source, id, options_.copy_setup_time, &FluidZone::begin_copy);
   }
   if (now_ >= servers_[source].grants_expire_at || copy.granted_rate == 0) return;
 
   Candidate& candidate = found->second;
-  const auto rate = static_cast<double>(copy.granted_rate);
+  const double rate =
+      std::min(static_cast<double>(copy.granted_rate) * servers_[source].outbound_use,
+               servers_[copy.target].hardware_rate);
   const double net_rate = rate * kWireEfficiency - get_dirty_rate(id);
   if (candidate.missing_bytes >= 1) {
     copy.wire_rate = rate;
@@ -274,7 +301,7 @@ void FluidZone::commit_cutover(std::size_t source, PairId id) {
 void FluidZone::end_copy(std::size_t source, PairId id) {
   auto entry = servers_[source].copies.extract(id);
   Copy& copy = entry.mapped();
-  progress_copy(id, copy);
+  progress_copy(source, id, copy);
   meter_.add_rate(-copy.wire_rate, now_);
   auto& candidates = servers_[copy.target].candidates;
   const bool is_shared = std::ranges::any_of(get_volume(id).members, [&](std::size_t member) {

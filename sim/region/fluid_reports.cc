@@ -77,6 +77,7 @@ void FluidZone::send_report(std::size_t server) {
   };
   state.encoder.encode_report(
       {std::bind_front(&FluidZone::describe_pair, this, server), list_pair_ids}, report, now_);
+  report.set_copy_wire_bytes_total(static_cast<std::uint64_t>(state.wire_bytes));
 
   const Duration started_at = read_processor_time();
   scheduler_->handle_report(state.index, report, now_);
@@ -136,12 +137,13 @@ void FluidZone::describe_pair(std::size_t server, PairId id, ReportEncoder::Sect
   }
   if (const auto found = state.copies.find(id); found != state.copies.end()) {
     Copy& copy = found->second;
-    progress_copy(id, copy);
+    progress_copy(server, id, copy);
     const auto& candidates = servers_[copy.target].candidates;
     pb::CopyReport& entry = entries.copy.emplace();
     entry.set_volume_id(id);
     entry.set_target_node_id(copy.target + 1);
     entry.set_state(copy.state);
+    entry.set_usable_bytes_per_second(copy.usable_rate.get_usable_rate());
     entry.set_is_listed(copy.has_begun);
     entry.set_written_bytes_per_second(static_cast<std::uint64_t>(get_dirty_rate(id)));
     entry.set_remaining_bytes(copy.has_begun && candidates.contains(id)

@@ -39,6 +39,11 @@ void FluidZone::add_server(std::optional<std::uint64_t> capacity) {
   description.set_bandwidth_bytes_per_second(options_.server_bandwidth);
   servers_.emplace_back().index = scheduler_->add_node(description);
   servers_.back().encoder.enable_changes();
+  if (options_.hardware_rate > 0) {
+    servers_.back().hardware_rate =
+        options_.hardware_rate *
+        std::exp(options_.hardware_sigma * std::normal_distribution()(random_));
+  }
   if (servers_.size() >= options_.server_count) scheduler_->set_registered_nodes(descriptions_);
   schedule_event(Duration(random_() % kReportInterval.count()),
                  [this, server] { report_periodically(server); });

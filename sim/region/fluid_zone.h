@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <cmath>
 #include <deque>
 #include <functional>
 #include <map>
@@ -15,6 +16,7 @@
 #include "placement/scheduler.h"
 #include "protocol/grant_decoder.h"
 #include "protocol/report_encoder.h"
+#include "recovery/usable_rate.h"
 #include "sim/region/traffic_meter.h"
 
 namespace bulkhead::region {
@@ -34,6 +36,12 @@ struct ZoneOptions {
   bool has_snapshots = false;  // A nearly full server then reports low space.
   // The controller commits this many failovers and cutovers a second, in turn. 0 is no limit.
   double commits_per_second = 0;
+  // Unless 0, the median over the servers of the wire rate that their hardware can copy at. The
+  // rates are log-normal with this sigma.
+  double hardware_rate = 0;
+  double hardware_sigma = 0;
+  // A copy sends nothing while it connects and compares chunks.
+  Duration copy_setup_time = std::chrono::milliseconds(3);
   placement::Policy policy;
   placement::Settings settings;
 };
@@ -82,6 +90,7 @@ class FluidZone {
     bool may_overcommit = false;
     std::uint64_t granted_rate = 0;
     double wire_rate = 0;
+    UsableRateEstimator usable_rate;
     Time updated_at;
     std::uint64_t event_id = 0;  // Only the latest event of a copy is valid.
   };
@@ -96,6 +105,10 @@ class FluidZone {
     bool is_up = true;
     bool is_link_up = true;  // The link to other servers; placement stays reachable.
     bool is_slow = false;
+    // Its outbound copies share this, and no inbound copy exceeds it.
+    double hardware_rate = HUGE_VAL;
+    double outbound_use = 1;  // The part of its granted rates that this permits.
+    double wire_bytes = 0;
     std::optional<Time> restarted_at;
     std::uint64_t provisioned_bytes = 0;  // Of members and reserved candidates.
     std::uint64_t stored_bytes = 0;       // Likewise, once the candidates are complete.
@@ -135,6 +148,7 @@ class FluidZone {
   void set_link_up(std::size_t server, bool is_up);
   // Its peers report a slow server, and it reports all of them.
   void set_server_slow(std::size_t server, bool is_slow);
+  void set_hardware_rate(std::size_t server, double rate) { servers_[server].hardware_rate = rate; }
   void set_settings(const placement::Settings& settings);
   // A new leader, with no state, takes over at once. The old one's grants run until they expire.
   void replace_leader();
@@ -221,7 +235,8 @@ class FluidZone {
   void fail_copy(std::size_t source, PairId id);
   // Accounts for the time since the last update, then sets the rate and the next event.
   void update_copy(std::size_t source, PairId id);
-  void progress_copy(PairId id, Copy& copy);
+  void progress_copy(std::size_t source, PairId id, Copy& copy);
+  void share_hardware(std::size_t source);
   void end_copy(std::size_t source, PairId id);
   void commit_cutover(std::size_t source, PairId id);
   // Returns false if the server lacks the space.

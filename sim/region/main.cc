@@ -33,6 +33,11 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--servers", options.zone.server_count)->check(CLI::Range(41, 100'000));
   app.add_option("--bandwidth", options.zone.server_bandwidth, "Per server, in bytes per second")
       ->check(CLI::PositiveNumber);
+  app.add_option("--hardware-rate", options.zone.hardware_rate,
+                 "What the median server can copy, in bytes per second; 0 is its bandwidth")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--hardware-sigma", options.zone.hardware_sigma)->check(CLI::Range(0.0, 3.0));
+  add_seconds_option(app, "--copy-setup-time", options.zone.copy_setup_time, "In seconds");
   app.add_option("--volumes", options.volume_count)->check(CLI::Range(100, 100'000'000));
   app.add_option("--mean-size", options.mean_volume_bytes, "In bytes")->check(CLI::PositiveNumber);
   app.add_option("--size-sigma", options.size_sigma)->check(CLI::Range(0.0, 3.0));

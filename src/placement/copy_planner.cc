@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numbers>
 
 #include "common/saturating.h"
 #include "placement/domain_spreader.h"
@@ -16,6 +17,8 @@ constexpr std::uint32_t kMaxCopiesPerNode = 64;
 constexpr std::uint32_t kMaxTargetChangeCount = 3;
 // At lower rates the allowance for one block per copy wastes more than 2% of the budget.
 constexpr std::uint64_t kEfficientRate = 256 * kKiB;
+// A copy's window follows its rate, so a lower limit would be confirmed by itself.
+constexpr std::uint64_t kMinUsableRate = 64 * kKiB;
 // A rate divided by this is negligible: it is the rate of a copy that only exchanges control
 // messages, and a remainder that is not worth another copy.
 constexpr std::uint64_t kNegligibleDivisor = 32;
@@ -103,7 +106,7 @@ bool keeps_needed_copy(const Task& task, const Node& node) {
 
 }  // namespace
 
-std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits,
+std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, double link_share,
                                             std::optional<StandbySlice> slice, Time now) {
   ++pass_number_;
   limits_ = &limits;
@@ -121,13 +124,37 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits,
   for (const Priority priority : {Priority::kPinned, Priority::kWriter, Priority::kExposed,
                                   Priority::kMove, Priority::kBackground}) {
     if (priority == Priority::kBackground) {
-      foreground_cost_ = pass_cost_;
+      finish_foreground();
       if (!slice) break;
       if (slice->count > 1) add_inbound_standbys();
     }
-    if (queue_.has_ready_task(priority)) plan_class(priority, now);
+    if (!queue_.has_ready_task(priority)) continue;
+    // Only the first class that queues is spread, since it then fills the links for the others.
+    const bool is_spread = priority != Priority::kPinned && priority != Priority::kBackground;
+    link_share_ = is_spread ? std::exchange(link_share, 1) : 1;
+    plan_class(priority, now);
   }
   return std::exchange(plan_, {});
+}
+
+// A usable rate is an estimate, so it limits a copy only in favor of other copies.
+void CopyPlanner::finish_foreground() {
+  foreground_cost_ = pass_cost_;
+  withheld_share_ = 0;
+  for (Allocation& allocation : expansions_) {
+    if (std::exchange(allocation.usable_rate, allocation.useful_rate) < allocation.useful_rate)
+      raise_grant(plan_[allocation.plan_index], allocation, allocation.useful_rate);
+  }
+  const std::uint64_t limit = limits_->zone_peak_rate;
+  const bool is_exhausted = planned_peak_rate_ > limit - limit / kNegligibleDivisor;
+  exhausted_rate_ = is_exhausted ? std::optional(get_rate_within(limit)) : std::nullopt;
+}
+
+void CopyPlanner::expand_grants(std::optional<Priority> priority) {
+  for (Allocation& allocation : expansions_) {
+    if (allocation.priority == priority.value_or(allocation.priority))
+      raise_grant(plan_[allocation.plan_index], allocation, allocation.useful_rate);
+  }
 }
 
 // The standbys of the other slices use the same targets. They count for at most half of a target's
@@ -190,14 +217,12 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
   }
   // What a class leaves goes to its own copies, in order, before the next class is offered any.
   // What exposed volumes then leave of their share returns to the writers.
-  for (const Expansion& expansion : expansions_) {
-    if (expansion.priority != priority) continue;
-    raise_grant(plan_[expansion.plan_index], expansion.useful_rate, priority);
+  expand_grants(priority);
+  while (link_share_ < 1) {
+    link_share_ = std::min(1.0, link_share_ * std::numbers::sqrt2);
+    expand_grants(priority);
   }
-  if (priority != Priority::kExposed) return;
-  for (const Expansion& expansion : expansions_) {
-    raise_grant(plan_[expansion.plan_index], expansion.useful_rate, expansion.priority);
-  }
+  if (priority == Priority::kExposed) expand_grants(std::nullopt);
 }
 
 WaitReason CopyPlanner::get_wait_reason(const Task& task) const {
@@ -241,7 +266,10 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   const Node& target = zone_.get_node(assignment.target);
   grant.may_overcommit =
       may_overcommit(task, target) || (target.space.is_thin_provisioned() && !task.is_standby());
-  raise_grant(grant, get_requested_rate(task), task.priority);
+  Allocation allocation{plan_.size(), task.priority};
+  if (assignment.usable_rate != 0 && !task.is_standby())
+    allocation.usable_rate = std::max(assignment.usable_rate, kMinUsableRate);
+  raise_grant(grant, allocation, get_requested_rate(task));
   if (grant.rate == 0) return WaitReason::kSourceBusy;
   grant.base_rate = grant.rate;
   if (task.is_standby() && assignment.is_stream_current) {
@@ -253,11 +281,11 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
     ++outbound.copy_count;
     ++inbound.copy_count;
     // A move must also outrun the volume's writers.
-    expansions_.push_back(
-        {plan_.size(), task.priority,
-         task.is_degraded()
-             ? std::clamp(assignment.initial_bytes, kMinUsefulBytes, kTiB) * kMaxCopiesPerSecond
-             : limits_->zone_peak_rate});
+    allocation.useful_rate =
+        task.is_degraded()
+            ? std::clamp(assignment.initial_bytes, kMinUsefulBytes, kTiB) * kMaxCopiesPerSecond
+            : limits_->zone_peak_rate;
+    expansions_.push_back(allocation);
   }
   plan_.push_back(grant);
   return std::nullopt;
@@ -276,19 +304,23 @@ bool CopyPlanner::take_spare_stream_rate(const Task& task) {
   return true;
 }
 
-void CopyPlanner::raise_grant(Grant& grant, std::uint64_t requested_rate, Priority priority) {
+void CopyPlanner::raise_grant(Grant& grant, Allocation& allocation, std::uint64_t requested_rate) {
+  const Priority priority = allocation.priority;
   Load& outbound = get_outbound_load(grant.source);
   Load& inbound = get_inbound_load(grant.target);
   const std::uint64_t old_peak_rate = get_peak_rate(grant.rate);
-  const std::uint64_t rate =
+  const std::uint64_t offered_rate =
       std::min({requested_rate, get_rate_within(get_spare_peak_rate(priority) + old_peak_rate),
-                grant.rate + get_spare_rate(grant.source, outbound, priority),
-                grant.rate + get_spare_rate(grant.target, inbound, priority)});
-  if (rate < grant.rate + kMinimumRate) return;
+                allocation.link_rate + get_spare_rate(grant.source, outbound, priority),
+                allocation.link_rate + get_spare_rate(grant.target, inbound, priority)});
+  if (offered_rate < grant.rate + kMinimumRate) return;
+  const std::uint64_t added_link_rate = subtract_saturating(offered_rate, allocation.link_rate);
+  allocation.link_rate += added_link_rate;
   for (Load* load : {&outbound, &inbound}) {
-    load->rate += rate - grant.rate;
-    if (priority <= Priority::kWriter) load->writer_rate += rate - grant.rate;
+    load->rate += added_link_rate;
+    if (priority <= Priority::kWriter) load->writer_rate += added_link_rate;
   }
+  const std::uint64_t rate = std::min(offered_rate, allocation.usable_rate);
   const std::uint64_t added_peak_rate = charge_factor_ * (get_peak_rate(rate) - old_peak_rate);
   planned_peak_rate_ += added_peak_rate;
   if (priority == Priority::kBackground) background_peak_rate_ += added_peak_rate;
@@ -318,7 +350,7 @@ std::uint64_t CopyPlanner::get_spare_rate(NodeIndex node, const Load& load,
   if (priority == Priority::kBackground) {
     limit = scale_rate(limit, kUnhurriedShare * (1 - move_share_));
   }
-  return subtract_saturating(limit, load.rate);
+  return subtract_saturating(scale_rate(limit, link_share_), load.rate);
 }
 
 bool CopyPlanner::is_saturated(NodeIndex node, const Load& load, Priority priority) const {
@@ -349,8 +381,8 @@ std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {
     return std::bit_ceil(std::clamp(compute_standby_need(assignment), kEfficientRate / 4, kTiB));
   const auto bytes = static_cast<double>(
       std::clamp(assignment.initial_bytes, task.get_short_copy_bytes() / 4, kMaxVolumeSize));
-  const std::uint64_t rate =
-      std::max(kEfficientRate, static_cast<std::uint64_t>(bytes / minimum_copy_seconds_));
+  const std::uint64_t rate = std::max(
+      kEfficientRate, static_cast<std::uint64_t>(link_share_ * bytes / minimum_copy_seconds_));
   if (!assignment.is_cutting_over || assignment.remaining_bytes > 0) return rate;
   return std::max(kMinimumRate,
                   std::min(rate, limits_->node_caps[assignment.source]) / kNegligibleDivisor);

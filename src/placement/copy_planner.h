@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <vector>
 
@@ -23,13 +24,16 @@ class CopyPlanner {
         ledger_(ledger),
         policy_(policy) {}
 
-  // Plans the background class only with a `slice`, and only the standbys of that.
-  std::vector<Grant> plan_copies(const BandwidthLimits& limits, std::optional<StandbySlice> slice,
-                                 Time now);
+  // Plans the background class only with a `slice`, and only the standbys of that. See
+  // LinkShare for `link_share`.
+  std::vector<Grant> plan_copies(const BandwidthLimits& limits, double link_share,
+                                 std::optional<StandbySlice> slice, Time now);
 
   // The number of tasks and nodes that the last pass examined.
   [[nodiscard]] std::size_t get_pass_cost() const { return pass_cost_; }
   [[nodiscard]] std::size_t get_foreground_cost() const { return foreground_cost_; }
+  // The budget for copies, if the last pass granted all of it to the classes above the background.
+  [[nodiscard]] std::optional<std::uint64_t> get_exhausted_rate() const { return exhausted_rate_; }
   // Why a task that has no bandwidth waits.
   [[nodiscard]] WaitReason get_wait_reason(const Task& task) const;
 
@@ -41,11 +45,15 @@ class CopyPlanner {
     std::uint32_t copy_count = 0;
     bool has_probe = false;
   };
-  // A grant that may take bandwidth that is left over.
-  struct Expansion {
+  // The limits of one grant, which may also take bandwidth that is left over.
+  struct Allocation {
     std::size_t plan_index = 0;
     Priority priority = Priority::kPinned;
     std::uint64_t useful_rate = 0;
+    // What the copy cannot use stays in the budget. It still holds `link_rate` of both links: a
+    // further copy there would only slow it down.
+    std::uint64_t usable_rate = std::numeric_limits<std::uint64_t>::max();
+    std::uint64_t link_rate = 0;
   };
 
   Load& get_outbound_load(NodeIndex node) { return outbound_loads_[limits_->get_link(node)]; }
@@ -84,7 +92,10 @@ class CopyPlanner {
                                              Priority priority) const;
   [[nodiscard]] bool is_saturated(NodeIndex node, const Load& load, Priority priority) const;
   bool take_spare_stream_rate(const Task& task);
-  void raise_grant(Grant& grant, std::uint64_t requested_rate, Priority priority);
+  void raise_grant(Grant& grant, Allocation& allocation, std::uint64_t requested_rate);
+  // Offers what is left to the copies of one class, or of all that have been planned.
+  void expand_grants(std::optional<Priority> priority);
+  void finish_foreground();
 
   ZoneMap& zone_;
   RecoveryQueue& queue_;
@@ -109,13 +120,16 @@ class CopyPlanner {
   double withheld_share_ = 0;
   // The fraction of the background class's limits that the task being planned leaves to moves.
   double move_share_ = 0;
+  // The fraction of each cap and of each requested rate that the class being planned is offered.
+  double link_share_ = 1;
+  std::optional<std::uint64_t> exhausted_rate_;
   double minimum_copy_seconds_ = 0;
   std::vector<Load> outbound_loads_;
   std::vector<Load> inbound_loads_;
   std::vector<std::uint64_t> spare_stream_rates_;  // By source.
   std::vector<WaitReason> skip_reasons_;  // By source: why its unstarted tasks were skipped.
   std::vector<Grant> plan_;
-  std::vector<Expansion> expansions_;
+  std::vector<Allocation> expansions_;
 };
 
 }  // namespace bulkhead::placement

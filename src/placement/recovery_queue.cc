@@ -7,6 +7,12 @@
 #include "common/prefetch.h"
 
 namespace bulkhead::placement {
+namespace {
+
+// A source with a quarter of the longest queue ranks as if its volumes were twice as large.
+constexpr double kQueueLengthWeight = 0.5;
+
+}  // namespace
 
 Task& RecoveryQueue::intern_task(PairId pair_id) {
   Task& task = tasks_[pair_id];
@@ -159,14 +165,23 @@ std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,
     TaskList::key_type key;
     TaskList::const_iterator position;
     const TaskList* list;
+    double rank_offset;
     bool operator<(const Cursor& other) const { return key > other.key; }
   };
   std::vector<Cursor> cursors;
-  const auto add_list = [&](const TaskList& list) {
-    if (!list.empty()) cursors.push_back({list.begin()->first, list.begin(), &list});
+  const auto add_list = [&](const TaskList& list, double rank_offset = 0) {
+    if (list.empty()) return;
+    const auto [rank, pair_id] = list.begin()->first;
+    cursors.push_back({{rank + rank_offset, pair_id}, list.begin(), &list, rank_offset});
   };
   add_list(ready->second.started);
-  for (const auto& [source, list] : ready->second.unstarted_by_source) add_list(list);
+  // The source with the longest queue ends last. No offset is negative, so none causes a preemption.
+  std::size_t max_size = 0;
+  for (const auto& [source, list] : ready->second.unstarted_by_source)
+    max_size = std::max(max_size, list.size());
+  for (const auto& [source, list] : ready->second.unstarted_by_source) {
+    add_list(list, kQueueLengthWeight * std::log2(static_cast<double>(max_size) / static_cast<double>(list.size())));
+  }
   for (const auto& [key, list] : ready->second.standbys) {
     if (includes_standbys(key.first)) add_list(list);
   }
@@ -183,6 +198,7 @@ std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,
     const bool is_skipped = next == Visit::kSkipSource && cursor.position->second->links.source;
     if (is_skipped || ++cursor.position == cursor.list->end()) continue;
     cursor.key = cursor.position->first;
+    cursor.key.first += cursor.rank_offset;
     heap.push(cursor);
   }
   return examined_count;

@@ -145,6 +145,11 @@ void Scheduler::count_bytes(NodeIndex index, const pb::NodeReport& report) {
   add_totals(has_restarted ? current
                            : Totals{current.copied_bytes - previous.copied_bytes,
                                     current.rejoin_bytes - previous.rejoin_bytes});
+  if (index >= node_wire_bytes_.size()) node_wire_bytes_.resize(index + 1);
+  const std::uint64_t wire_bytes =
+      report.has_copy_wire_bytes_total() ? report.copy_wire_bytes_total() : current.copied_bytes;
+  link_share_.add_sent_bytes(subtract_saturating(
+      wire_bytes, std::exchange(node_wire_bytes_[index], wire_bytes).value_or(wire_bytes)));
 }
 
 void Scheduler::handle_disconnect(NodeIndex index, Time now) {
@@ -276,6 +281,7 @@ void Scheduler::check_nodes(Time now, Duration receive_delay) {
   // Progress has changed the ranks, and standbys need other rates.
   if (queue_.get_size() > queue_.get_blocked_tasks().size()) mark_plan_outdated();
   ledger_.expire_grants(now);
+  link_share_.update_share(planner_.get_exhausted_rate(), now);
 }
 
 void Scheduler::plan_copies(bool includes_background, Time now) {
@@ -285,7 +291,7 @@ void Scheduler::plan_copies(bool includes_background, Time now) {
                                 1, std::max(zone_.get_server_count(), 1UL));
   }
   const auto slice = includes_background ? std::optional(next_slice_) : std::nullopt;
-  std::vector<Grant> plan = planner_.plan_copies(limits_, slice, now);
+  std::vector<Grant> plan = planner_.plan_copies(limits_, link_share_.get_share(), slice, now);
   for (const Grant& grant : plan) {
     // Evictions would change tasks during the pass.
     if (grant.purpose != pb::CopyGrant::STANDBY) {

@@ -7,6 +7,7 @@
 #include "placement/domain_spreader.h"
 #include "placement/evacuator.h"
 #include "placement/grant_encoder.h"
+#include "placement/link_share.h"
 #include "placement/rebalancer.h"
 #include "placement/reboot_planner.h"
 #include "placement/rejoin_planner.h"
@@ -127,6 +128,8 @@ class Scheduler {
   bool are_limits_outdated_ = true;
   bool is_foreground_plan_outdated_ = false;
   bool is_plan_outdated_ = false;
+  LinkShare link_share_;
+  std::vector<std::optional<std::uint64_t>> node_wire_bytes_;  // By NodeIndex, as last reported.
   Totals totals_;
   std::vector<std::optional<Totals>> node_totals_;  // By NodeIndex, as last reported.
 

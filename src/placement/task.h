@@ -97,6 +97,7 @@ struct Assignment {
   std::uint64_t initial_bytes = 0;
   std::uint64_t remaining_bytes = 0;
   std::uint64_t written_bytes_per_second = 0;
+  std::uint64_t usable_rate = 0;  // See CopyReport.usable_bytes_per_second.
   bool is_cutting_over = false;
   bool has_target_answered = false;
   bool is_stream_current = false;

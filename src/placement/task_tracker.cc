@@ -355,6 +355,7 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
   assignment.written_bytes_per_second = std::min(copy.written_bytes_per_second(), kTiB);
   const bool is_current = copy.stream_state() == pb::CopyReport::CURRENT;
   const bool was_current = std::exchange(assignment.is_stream_current, is_current);
+  assignment.usable_rate = copy.usable_bytes_per_second();
   const std::uint64_t previous_bytes = assignment.remaining_bytes;
   // Until the target has listed its chunks the source reports everything, even with a standby.
   if (copy.remaining_bytes() < task.stored_bytes || previous_bytes >= task.stored_bytes) {

@@ -37,6 +37,7 @@ class CopyManager {
   [[nodiscard]] std::optional<pb::CopyReport> describe_copy(PairId id) const;
   [[nodiscard]] std::uint64_t get_copied_bytes() const { return context_.copied_bytes; }
   [[nodiscard]] const StreamPool& get_streams() const { return context_.streams; }
+  [[nodiscard]] std::uint64_t get_wire_bytes() const { return context_.wire_bytes; }
   [[nodiscard]] std::uint64_t sum_granted_rates() const;
 
  private:

@@ -12,6 +12,7 @@ using std::chrono::milliseconds;
 // If the target or the link is slower than the grants, a cutover waits behind the other windows.
 constexpr Duration kMoveWindowDuration = milliseconds(5);
 constexpr std::uint64_t kMinMoveWindowSize = 2 * kChunkSize;
+constexpr std::uint64_t kMinReadAheadSize = 2 * kChunkSize;
 constexpr std::uint64_t kMaxReadAheadSize = 4 * kMiB;
 // What one turn of the event loop sends.
 constexpr std::uint64_t kMaxTurnSize = kMiB;
@@ -51,6 +52,11 @@ CopySource::~CopySource() {
 void CopySource::renew_grant(const pb::CopyGrant& grant, Time expires_at) {
   grant_ = grant;
   grant_expires_at_ = expires_at;
+  if (grant.purpose() == pb::CopyGrant::STANDBY) {
+    usable_rate_ = {};
+  } else {
+    usable_rate_.set_granted_rate(grant.bytes_per_second(), context_.runtime.get_time());
+  }
   assign_rate();
   sample_write_rate();
   schedule_step();
@@ -188,6 +194,7 @@ pb::CopyReport CopySource::get_report() const {
   report.set_target_node_id(get_target_node_id());
   report.set_bytes_per_second(has_grant() ? grant_.bytes_per_second() : 0);
   report.set_written_bytes_per_second(written_bytes_per_second_);
+  report.set_usable_bytes_per_second(usable_rate_.get_usable_rate());
   const bool is_listed = state_ >= State::kCopying;
   report.set_is_listed(is_listed);
   report.set_remaining_bytes(is_listed ? sender_->get_remaining_bytes()
@@ -335,6 +342,10 @@ std::uint64_t CopySource::compute_window_size() const {
 // A message is paid for before it is sent, so that a finished copy leaves no debt.
 void CopySource::send_data() {
   const std::uint64_t window_size = compute_window_size();
+  // At a low rate, an urgent copy would otherwise wait for the read of each chunk in turn.
+  const std::uint64_t read_ahead_size =
+      std::clamp(window_size, grant_.purpose() == pb::CopyGrant::REMIRROR ? kMinReadAheadSize : 0,
+                 kMaxReadAheadSize);
   sender_->get_schedule().list_changes();
   request_dirty_list();
   send_block_query();
@@ -343,8 +354,7 @@ void CopySource::send_data() {
     if (count == kMaxTurnPieceCount || turn_bytes >= kMaxTurnSize)
       return schedule_step(kNextTurnDelay);
     const Time now = context_.runtime.get_time();
-    sender_->read_ahead(std::min(window_size, kMaxReadAheadSize),
-                        context_.read_queues.select_queue(is_background()));
+    sender_->read_ahead(read_ahead_size, context_.read_queues.select_queue(is_background()));
     if (!next_piece_) {
       if (search_next_sent_block()) return;
       const bool yields = should_yield();
@@ -379,6 +389,9 @@ void CopySource::send_piece(ChunkSender::Piece piece) {
     context_.prober.note_traffic(grant_.target(), grant_.bytes_per_second());
   }
   context_.copied_bytes += piece.payload.size();
+  const std::uint64_t wire_size = pacer_.compute_wire_size(piece.get_size());
+  context_.wire_bytes += wire_size;
+  usable_rate_.add_sent_bytes(static_cast<double>(wire_size));
   pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
   *message.mutable_copy_data() = std::move(piece.header);
   message.mutable_copy_data()->set_is_background(is_background());

@@ -11,6 +11,7 @@
 #include "recovery/pacer.h"
 #include "recovery/piece_compressor.h"
 #include "recovery/standby_stream.h"
+#include "recovery/usable_rate.h"
 #include "recovery/write_throttle.h"
 #include "replication/lease.h"
 #include "replication/replica_table.h"
@@ -34,6 +35,7 @@ struct CopyContext {
   absl::AnyInvocable<bool()> can_stream;  // Whether the zone's feature level permits it.
   bool compresses_pieces = true;
   std::uint64_t copied_bytes = 0;  // As sent, so after compression.
+  std::uint64_t wire_bytes = 0;    // With the protocol's overhead.
   CopyQueues read_queues;
   StreamPool streams;
 };
@@ -127,6 +129,7 @@ class CopySource {
   Time grant_expires_at_ = Time::min();
   std::shared_ptr<PeerLink> link_;
   Pacer pacer_;
+  UsableRateEstimator usable_rate_;
 
   State state_ = State::kIdle;
   std::optional<pb::CopyFailure> failure_;

@@ -42,6 +42,7 @@ class CopyTarget {
     NodeId source;  // 0 while no copy is running.
     std::uint64_t copy_id = 0;
     std::uint64_t received_count = 0;
+    std::uint64_t acknowledged_count = 0;
     Time paused_until = Time::min();  // See StandbyPacer. It delays acknowledgements.
     bool is_flush_pending = false;
     std::uint64_t completing_copy_id = 0;  // Its source waits for the flush of its completion.
@@ -78,7 +79,10 @@ class CopyTarget {
   // For each of the chunks that one message changes.
   bool make_room_for_chunk(const Replica& replica, ByteRange range);
   void install_payload(const Replica& replica, const CopyInbox::Entry& entry, Sequence version);
+  // Returns false if the piece has to wait for a flush.
+  bool acknowledge_early(PairId id, const CopyInbox::Entry& entry);
   void acknowledge_data(PairId id);
+  void send_acknowledgement(PairId id, std::uint64_t count);
   bool finish_copy(Replica& replica, const pb::FinishCopy& finish);
   void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure,
                     Sequence required_sequence = {});
@@ -96,6 +100,7 @@ class CopyTarget {
   absl::AnyInvocable<void(const pb::Proposal&)> send_proposal_;
   std::map<PairId, Candidate> candidates_;
   CopyInbox inbox_;
+  std::uint64_t early_acknowledged_bytes_ = 0;  // Of all copies, and not yet durable.
   Time next_cache_query_at_ = Time::min();
   Timer reclaim_timer_;
   CallbackScope callbacks_;

@@ -356,6 +356,7 @@ void Node::fill_report(pb::NodeReport& report) {
                                     kSnapshotBandwidthDivisor);
   report.set_is_snapshot_space_low(replicator_.get_space().is_low());
   report.set_copied_bytes_total(copies_.get_copied_bytes() + snapshot_source_.get_sent_bytes());
+  report.set_copy_wire_bytes_total(copies_.get_wire_bytes());
   absl::btree_set<NodeId> unreachable_ids;
   for (const PeerLinks* links : {&peer_links_, &recovery_links_}) {
     for (const NodeId id : links->list_failing_peers()) unreachable_ids.insert(id);

@@ -209,6 +209,42 @@ TEST_F(RecoveryTest, StormOfSmallCopiesUsesNinetyPercentOfTheBudgetAndNoMore) {
   EXPECT_LE(get_peak_budget_use(), 1);
 }
 
+// Each copy ends before it could report a usable rate.
+TEST_F(RecoveryTest, ShortCopiesOnServersBelowTheirBandwidthStillUseTheBudget) {
+  options_.hardware_rate = 5 * kMiB;
+  options_.copy_setup_time = milliseconds(100);
+  start_storm();
+  zone_->run_for(seconds(4));
+  const double copied_bytes = get_copied_bytes();
+  zone_->run_for(seconds(10));
+  ASSERT_GT(get_status().waiting_writer_count(), 500);
+  EXPECT_GE((get_copied_bytes() - copied_bytes) / 10 / get_budget(), 0.88);
+  EXPECT_LE(get_peak_budget_use(), 1);
+}
+
+TEST_F(RecoveryTest, SlowCopyLeavesItsUnusedRateToAnotherWriter) {
+  options_.settings.budget = {false, 100 * kMiB};
+  options_.settings.is_standby_enabled = false;
+  create_zone();
+  const PairId slow_id = create_volumes(1, kGiB, kBusyRate);
+  const PairId other_id = create_volumes(1, 2 * kGiB, kBusyRate);
+  const std::size_t slow_source = get_primary(slow_id);
+  ASSERT_EQ(std::set({slow_source, get_mirror(slow_id), get_primary(other_id), get_mirror(other_id)}).size(), 4);
+  zone_->set_hardware_rate(slow_source, kMiB);
+  zone_->set_server_up(get_mirror(slow_id), false);
+  zone_->set_server_up(get_mirror(other_id), false);
+  zone_->run_for(seconds(8));
+  const double copied_bytes = get_copied_bytes();
+  zone_->run_for(seconds(10));
+  EXPECT_GE((get_copied_bytes() - copied_bytes) / 10 / get_budget(), 0.9);
+  EXPECT_TRUE(zone_->run_until([&] { return !zone_->get_volume(other_id).degraded_at; }, seconds(12)));
+  EXPECT_LE(get_peak_budget_use(), 1);
+
+  // Alone, it may again use whatever it can.
+  zone_->set_hardware_rate(slow_source, kGiB);
+  EXPECT_TRUE(wait_until_healthy(seconds(14)));
+}
+
 TEST_F(RecoveryTest, VolumesWithBothMembersCutOffDoNotHoldTheBudget) {
   start_storm(&FluidZone::set_link_up);
   const double copied_bytes = get_copied_bytes();

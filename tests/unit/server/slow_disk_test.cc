@@ -47,6 +47,32 @@ TEST_F(SlowDiskTest, PairFormsWhileThePrimaryFlushesSlowly) {
   EXPECT_TRUE(write->has_value());
 }
 
+// With one window of 25 KB for each flush, it would take over a minute.
+TEST_F(SlowDiskTest, RemirrorDoesNotWaitForEachFlushOfItsTarget) {
+  ASSERT_TRUE(write_value(volume_, {0, kMiB}, 'b'));
+  set_flush_time(2, 1s);
+  kill_server(1);
+  start_write(volume_, kBlock, 'c');
+  ASSERT_TRUE(world.run_until([&] { return is_reported_degraded(0); }, 5s));
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, 500 * kKiB);
+  EXPECT_TRUE(world.run_until([&] { return has_proposal(pb::Proposal::CUTOVER); }, 12s));
+}
+
+TEST_F(SlowDiskTest, CopyReportsTheRateThatItsTargetPermits) {
+  ASSERT_TRUE(write_value(volume_, {0, kVolumeSize}, 'b'));
+  set_flush_time(2, 1s);
+  grant_copy(0, 2, pb::CopyGrant::MOVE, kMiB);
+  const auto has_usable_rate = [&] {
+    const auto& copies = servers[0].report.copies();
+    return !copies.empty() && copies[0].usable_bytes_per_second() > 0;
+  };
+  ASSERT_TRUE(world.run_until(has_usable_rate, 3s));
+  EXPECT_LE(servers[0].report.copies(0).usable_bytes_per_second(), kMiB / 2);
+  set_flush_time(2, 1ms);
+  EXPECT_TRUE(world.run_until([&] { return !has_usable_rate(); }, 6s));
+  EXPECT_GT(servers[0].report.copy_wire_bytes_total(), servers[0].report.copied_bytes_total());
+}
+
 TEST_F(SlowDiskTest, SyncThatWaitsForFlushesStartsNoCopy) {
   set_flush_time(0, 1200ms);
   set_flush_time(1, 1200ms);
