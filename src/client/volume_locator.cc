@@ -114,8 +114,10 @@ void VolumeLocator::send_query(const std::shared_ptr<Query>& query) {
   controller_.call(
       std::move(request), kCallTimeout,
       [this, weak_query = std::weak_ptr(query), known_version = query->known_version,
-       credentials = query->credentials](const Result<pb::ControllerReply>& reply) {
-        if (reply.ok() && is_fruitful(reply->volume().config(), credentials, known_version)) {
+       credentials = query->credentials,
+       is_end_of_stall = query->is_end_of_stall](const Result<pb::ControllerReply>& reply) {
+        if (reply.ok() && (is_end_of_stall ||
+                           is_fruitful(reply->volume().config(), credentials, known_version))) {
           budget_.consume(-1, runtime_.get_time());
           timer_.start(Duration::zero(), [this] { send_queries(); });
         }

@@ -24,6 +24,7 @@ class VolumeLocator {
     VolumeId owner_id;  // The same for all segments of a volume.
     pb::LocateVolume credentials;
     std::uint64_t known_version = 0;
+    bool is_end_of_stall = false;      // It is not paced: each follows a query that was.
     bool is_volume_available = false;  // Set by the reply.
     bool is_sent = false;
     absl::AnyInvocable<void(const Result<pb::VolumeConfig>&)> on_done;

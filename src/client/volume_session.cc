@@ -630,6 +630,7 @@ std::shared_ptr<VolumeLocator::Query> VolumeSession::make_query() const {
 // If this is lost, the controller's record of the stall expires.
 void VolumeSession::report_end_of_stall() {
   end_of_stall_report_ = make_query();
+  end_of_stall_report_->is_end_of_stall = true;
   end_of_stall_report_->on_done = [](const Result<pb::VolumeConfig>&) {};
   submit_query(end_of_stall_report_, Priority::kBackground);
 }

@@ -32,7 +32,7 @@ void FailureDetector::GracePeriod::prolong(Time delivered_until) {
 }
 
 FailureDetector::FailureDetector(Time now)
-    : delivered_until_(now), grace_(now), backlog_grace_(now) {}
+    : created_at_(now), delivered_until_(now), grace_(now), backlog_grace_(now) {}
 
 void FailureDetector::advance(Time now, Duration receive_delay, bool is_etcd_responsive) {
   const Duration elapsed = std::max(now - receive_delay - delivered_until_, Duration::zero());
@@ -51,6 +51,13 @@ void FailureDetector::record_handshake_delay(Time now, Duration delay) {
 void FailureDetector::record_registration() {
   grace_.prolong(delivered_until_);
   backlog_grace_.prolong(delivered_until_);
+}
+
+void FailureDetector::shorten_first_grace() {
+  for (GracePeriod* grace : {&grace_, &backlog_grace_}) {
+    if (grace->starts_at == created_at_)
+      grace->ends_at = std::min(grace->ends_at, delivered_until_ + kLeaseTerm);
+  }
 }
 
 bool FailureDetector::try_admit_verdict(std::size_t replica_count) {

@@ -36,6 +36,9 @@ class FailureDetector {
   void record_etcd_reply(Duration sent_at) { reached_etcd_at_ = sent_at; }
   // Prolongs a grace period, within a limit: a large zone takes a while to register.
   void record_registration();
+  // Call when over half of the nodes have registered in this term. The others have then had the
+  // same chance to find the leader, and get one lease term from the last registration.
+  void shorten_first_grace();
   // A verdict costs time for each of the node's replicas. False once this tick has had its share:
   // the node is then judged in a later one, and the leader renews its term in between.
   [[nodiscard]] bool try_admit_verdict(std::size_t replica_count);
@@ -60,6 +63,7 @@ class FailureDetector {
     Time ends_at;
   };
 
+  const Time created_at_;
   Time delivered_until_;
   Duration receive_delay_{};
   GracePeriod grace_;

@@ -186,6 +186,8 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
   node.raise_mark(registration.mark());
   registered.set_previous_incarnation(node.record.issued_incarnation());
   node.record.set_issued_incarnation(node.record.issued_incarnation() + 1);
+  if (session.incarnation == 0 && ++registered_count_ == sessions_.size() / 2 + 1)
+    detector_.shorten_first_grace();
   session.incarnation = node.record.issued_incarnation();
   if (registration.is_restart()) node.record.set_start_incarnation(session.incarnation);
   session.phase = Phase::kRegistering;

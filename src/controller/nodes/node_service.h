@@ -111,6 +111,7 @@ class NodeService {
   NodeListener& listener_;
   Handlers handlers_;
   FailureDetector detector_;
+  std::size_t registered_count_ = 0;  // The nodes that have registered in this term.
   std::deque<Session> sessions_;
   absl::flat_hash_map<NodeId, Session*> sessions_by_id_;
   // Since when leadership checks have been under way without a success.

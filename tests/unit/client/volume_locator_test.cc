@@ -7,8 +7,8 @@
 namespace bulkhead {
 namespace {
 
-// Returns how many of 1,000 requests for the write access are answered within a second.
-int count_access_replies(bool is_granted) {
+// Returns how many of 1,000 queries are answered within a second.
+int count_replies(const VolumeLocator::Query& model, bool is_granted = false) {
   sim::World world;
   sim::Process controller(world, {Role::kController, "a", "controller"});
   sim::Process host(world, {Role::kAgent, "", "host"});
@@ -33,8 +33,9 @@ int count_access_replies(bool is_granted) {
   int reply_count = 0;
   for (auto& query : queries) {
     query = std::make_shared<VolumeLocator::Query>();
-    query->known_version = is_granted ? 2 : 1;
-    query->credentials.set_requests_write_access(true);
+    query->known_version = model.known_version;
+    query->credentials = model.credentials;
+    query->is_end_of_stall = model.is_end_of_stall;
     query->on_done = [&](const Result<pb::VolumeConfig>& config) {
       reply_count += config.ok() ? 1 : 0;
     };
@@ -45,8 +46,17 @@ int count_access_replies(bool is_granted) {
 }
 
 TEST(VolumeLocatorTest, OnlyRefusedRequestsForTheWriteAccessArePaced) {
-  EXPECT_EQ(count_access_replies(/*is_granted=*/true), 1000);
-  EXPECT_LT(count_access_replies(/*is_granted=*/false), 100);
+  VolumeLocator::Query query{.known_version = 2};
+  query.credentials.set_requests_write_access(true);
+  EXPECT_EQ(count_replies(query, /*is_granted=*/true), 1000);
+  query.known_version = 1;
+  EXPECT_LT(count_replies(query, /*is_granted=*/false), 100);
+}
+
+// The controller shows each of these volumes as degraded until it has the report.
+TEST(VolumeLocatorTest, EndsOfStallsAreNotPaced) {
+  EXPECT_EQ(count_replies({.known_version = 2, .is_end_of_stall = true}), 1000);
+  EXPECT_LT(count_replies({.known_version = 2}), 100);
 }
 
 }  // namespace

@@ -13,6 +13,24 @@ int count_admitted_verdicts(FailureDetector& detector, int node_count, std::size
   return admitted_count;
 }
 
+// Returns when a node that never registers with a new leader is down.
+Duration find_verdict_time(bool has_majority_registered) {
+  Time now;
+  FailureDetector detector(now);
+  if (has_majority_registered) detector.shorten_first_grace();
+  while (detector.classify_node(Liveness::kUp, {}, SessionState::kDisconnected) !=
+         Liveness::kDown) {
+    detector.advance(now += FailureDetector::kTickInterval, {}, true);
+    detector.record_etcd_reply(detector.get_running_time());
+  }
+  return now - Time();
+}
+
+TEST(FailureDetectorTest, NewLeaderJudgesSoonerOnceMostNodesHaveRegistered) {
+  EXPECT_EQ(find_verdict_time(false), std::chrono::seconds(2));
+  EXPECT_EQ(find_verdict_time(true), std::chrono::seconds(1));
+}
+
 TEST(FailureDetectorTest, SpreadsTheVerdictsOfMassFailureOverTicks) {
   Time now;
   FailureDetector detector(now);
