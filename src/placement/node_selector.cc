@@ -16,8 +16,8 @@ constexpr double kNewPeerBonus = 0.02;
 
 std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes,
                                                    const CopyHolders& holders,
-                                                   const Affinity& affinity,
-                                                   LoadFunction get_load) {
+                                                   const Affinity& affinity, LoadFunction get_load,
+                                                   bool is_blank) {
   const ZoneMap::FreeIndex& free_index = zone_.get_free_index();
   if (free_index.empty() || free_index.begin()->first < size_bytes) return std::nullopt;
   const Node* partner = holders.partner;
@@ -32,6 +32,7 @@ std::optional<NodeIndex> NodeSelector::select_node(std::uint64_t size_bytes,
     const std::optional<double> load = get_load(node);
     if (!load) return;
     Score score = score_node(node, *load, size_bytes, partner, affinity);
+    if (is_blank && node.get_health() == NodeHealth::kHealthy) score.is_unhealthy = false;
     score.shared_domain_count = holders.count_in_domain(node.domain);
     if (best && score >= best_score) return;
     best = index;

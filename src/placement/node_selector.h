@@ -20,9 +20,11 @@ class NodeSelector {
       : zone_(zone), policy_(policy), random_(seed) {}
 
   // Returns a node in service with `size_bytes` free, outside the racks of `holders`. Their domains
-  // and `affinity` only rank the nodes.
+  // and `affinity` only rank the nodes. For a blank replica, which needs no copy that an outage
+  // could interrupt, a flapping node ranks before one in a holder's domain.
   std::optional<NodeIndex> select_node(std::uint64_t size_bytes, const CopyHolders& holders,
-                                       const Affinity& affinity, LoadFunction get_load);
+                                       const Affinity& affinity, LoadFunction get_load,
+                                       bool is_blank = false);
   // Whether a node in service is outside the rack of `partner`, however full.
   [[nodiscard]] bool has_other_rack(const Node& partner, NodeIndex ignored_node) const;
 

@@ -104,7 +104,8 @@ Result<VolumePlacer::Pair> VolumePlacer::select_pair(std::uint64_t size_bytes, A
   if (const auto first = selector_.select_node(size_bytes, {}, affinity, get_load)) {
     const Node& partner = zone_.get_node(*first);
     affinity.add_replica(partner);
-    if (const auto second = selector_.select_node(size_bytes, {&partner}, affinity, get_load)) {
+    if (const auto second = selector_.select_node(size_bytes, {&partner}, affinity, get_load,
+                                                  /*is_blank=*/partner.domain != kNoDomain)) {
       affinity.add_replica(zone_.get_node(*second));
       return Pair{*first, *second};
     }
@@ -140,8 +141,8 @@ Result<VolumePlacer::Pair> VolumePlacer::select_allowed_pair(const pb::PlaceVolu
   }
   std::ranges::stable_sort(nodes, std::greater(), &Node::is_healthy);
   const auto second = std::ranges::max_element(nodes, {}, [&](const Node* node) {
-    return std::tuple(!node->shares_rack(*nodes[0]), node->is_healthy(),
-                      node->get_distance(*nodes[0]));
+    return std::tuple(!node->shares_rack(*nodes[0]), node->get_health() == NodeHealth::kHealthy,
+                      node->get_distance(*nodes[0]), node->is_healthy());
   });
   if (second == nodes.end() || (*second)->shares_rack(*nodes[0])) {
     return make_error(StatusCode::kResourceExhausted,
