@@ -5,7 +5,7 @@ import random
 import time
 from dataclasses import replace
 
-from harness import MIB, Process
+from harness import KIB, MIB, Process
 from scenarios.faults.base import Scenario, find_maximum
 from scenarios.faults.link_flap import PERIOD_SECONDS
 from scenarios.measures import compute_counter_increase, summarize_stalls
@@ -25,6 +25,11 @@ VOLUME_SIZE = 64 * MIB
 SMALL_SERVER_COUNT = 9
 # A returned server keeps a standby that nobody continues for this long, and then only as a cache.
 ABANDONED_COPY_SECONDS = 15
+COPY_FLOOR_PER_OUTAGE = 1.25
+# The streams of the standbys count against the copy limit. They get half of it, ask for half as
+# much again as the tenants write, and take at least 64 KiB/s on each server.
+MIN_COPY_RATE_PER_SERVER = 256 * KIB
+COPY_RATE_PER_IOPS = 3 * 0.75 * 13 * KIB
 
 
 def is_in_lost_domain(process: Process) -> bool:
@@ -34,6 +39,17 @@ def is_in_lost_domain(process: Process) -> bool:
 
 def compute_copy_floor(parameters: Parameters, volume_count: int) -> float:
     return volume_count * parameters.filled_bytes / parameters.copy_bytes_per_second
+
+
+def compute_lost_bytes(parameters: Parameters) -> float:
+    return 2 * parameters.volume_counts[0] * parameters.filled_bytes / DOMAIN_COUNT
+
+
+def compute_outage_seconds(parameters: Parameters) -> float:
+    """A longer outage would need a copy limit that cannot keep the standbys current."""
+    return min(OUTAGE_SECONDS * parameters.time_scale,
+               compute_lost_bytes(parameters) / COPY_FLOOR_PER_OUTAGE
+               / (parameters.server_counts[0] * MIN_COPY_RATE_PER_SERVER))
 
 
 class DomainLoss(Scenario):
@@ -63,15 +79,17 @@ class DomainLoss(Scenario):
         slot_count = math.ceil(
             2 * parameters.volume_counts[0] / parameters.server_counts[0] / PROVISIONED_FRACTION)
         volume_count = int(PROVISIONED_FRACTION * slot_count * server_count / 2)
-        parameters = replace(parameters, fill_sizes=(fill_size, *parameters.fill_sizes[1:]),
-                             sparse_fill_size=written_size, written_fraction=written_fraction)
-        lost_bytes = 2 * volume_count * parameters.filled_bytes / DOMAIN_COUNT
+        parameters = replace(
+            parameters, server_counts=(server_count, 3, 3), volume_counts=(volume_count, 3, 3),
+            fill_sizes=(fill_size, *parameters.fill_sizes[1:]), sparse_fill_size=written_size,
+            written_fraction=written_fraction)
+        copy_rate = compute_lost_bytes(parameters) / (
+            COPY_FLOOR_PER_OUTAGE * compute_outage_seconds(parameters))
         bandwidth = 125 * MEGABYTE
-        copy_fraction = (lost_bytes / (1.25 * OUTAGE_SECONDS * parameters.time_scale)
-                         / (server_count * bandwidth))
+        copy_fraction = copy_rate / (server_count * bandwidth)
         return replace(
             parameters, domain_count=0 if parameters.variant == "no-domains" else DOMAIN_COUNT,
-            server_counts=(server_count, 3, 3), volume_counts=(volume_count, 3, 3),
+            iops=min(parameters.iops, round(copy_rate / COPY_RATE_PER_IOPS)),
             volume_size=VOLUME_SIZE, large_volume_sizes=(),
             server_capacity=slot_count * VOLUME_SIZE,
             writer_fraction=1, writes_at_mark=True, server_bandwidth=bandwidth,
@@ -95,7 +113,7 @@ class DomainLoss(Scenario):
         testbed.set_budget(testbed.parameters.budget_fraction, testbed.parameters.copy_fraction)
 
     def _wait_for_standbys(self, testbed: Testbed) -> None:
-        """Until two sweeps of placement have started no further one, and all are filled."""
+        """Until two sweeps of placement have started no further one, and all are current."""
         counts: list[int] = []
 
         def is_settled() -> bool:
@@ -104,10 +122,9 @@ class DomainLoss(Scenario):
             counts.append(status["standby_count"])
             is_final = (counts[-1] == testbed.parameters.volume_counts[0]
                         or len(counts) > 4 and counts[-1] <= counts[-5])
-            return is_final and bool(
-                status["copied_bytes_total"] >= counts[-1] * testbed.parameters.filled_bytes)
+            return is_final and bool(status["current_standby_count"] == counts[-1])
 
-        wait_for_api(is_settled, "the standbys are filled", 10 * RECOVERY_TIMEOUT_SECONDS)
+        wait_for_api(is_settled, "the standbys are current", 10 * RECOVERY_TIMEOUT_SECONDS)
         self.standby_count = counts[-1]
 
     def inject_faults(self, run: Run) -> None:
@@ -115,7 +132,8 @@ class DomainLoss(Scenario):
         processes = [process for process in testbed.select_processes("server", *CONTROL_PLANE_ROLES)
                      if is_in_lost_domain(process)
                      or (run.parameters.variant, process.role) == ("placement", "placement")]
-        self.outage_seconds = run.scale_duration(OUTAGE_SECONDS)
+        self.forecast = self._get_forecast(testbed)
+        self.outage_seconds = compute_outage_seconds(run.parameters)
         self.started_at = run.record_event(f"a domain with {len(self.victims)} servers is lost")
         if run.parameters.variant == "flap":
             self._flap_links(run, processes)
@@ -130,6 +148,16 @@ class DomainLoss(Scenario):
         self.redundant_at = run.wait_for_redundancy()
         time.sleep(run.scale_duration(120, minimum_seconds=ABANDONED_COPY_SECONDS))
         self.final_listing = testbed.list_volumes()
+
+    def _get_forecast(self, testbed: Testbed) -> dict[str, object] | None:
+        """What `domain check-stop` says."""
+        if not (domain := self.victims[0].domain):
+            return None
+        forecast = wait_for_api(
+            lambda: testbed.api.call("GET", f"/v1/zones/a/domains/{domain}/stop-forecast"),
+            "placement forecasts the loss")
+        return {name: forecast[name] for name in (
+            "may_stop", "expected_stall_seconds", "long_stall_count", "no_target_count")}
 
     def _observe_outage(self, run: Run, seconds: float) -> None:
         mark_index = run.add_mark()
@@ -165,6 +193,7 @@ class DomainLoss(Scenario):
         self._evaluate_write_stall(run, stalls, affected_ids - waiting_ids)
         result.measures["fault"] = {
             "write_stall": stalls, "outage_seconds": self.outage_seconds,
+            "forecast": self.forecast,
             "standby_count": self.standby_count, "affected_volume_count": len(affected_ids),
             "volume_count_waiting_at_the_return": len(waiting_ids),
             "copy_floor_seconds": compute_copy_floor(run.parameters, len(affected_ids)),

@@ -57,7 +57,7 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
     if (restarts && copy.has_begun) {
       progress_copy(server, id, copy);
       meter_.add_rate(-std::exchange(copy.wire_rate, 0), now_);
-      copy.has_begun = false;
+      copy.has_begun = copy.is_streaming = false;
     }
     if (grant.purpose() == pb::CopyGrant::STANDBY) {
       copy.usable_rate = {};
@@ -70,10 +70,12 @@ void FluidZone::apply_grants(std::size_t server, const pb::Grants& grants, Time 
     copy.may_overcommit = grant.may_overcommit();
     if (is_new || restarts)
       schedule_copy_event(server, id, options_.copy_setup_time, &FluidZone::begin_copy);
+    if (is_new || restarts) state.encoder.mark_recovery_changed(id);
     if (is_new || is_changed) update_copy(server, id);
   }
   if (state.copies.empty()) return;
   share_hardware(server);
+  share_stream_grants(server);
   schedule_event(std::max(expires_at - now_, Duration()), [this, server] {
     if (now_ < servers_[server].grants_expire_at) return;
     std::vector<PairId> ids;
@@ -95,6 +97,27 @@ void FluidZone::share_hardware(std::size_t source) {
   const double use = state.hardware_rate / std::max(rate, state.hardware_rate);
   if (std::exchange(state.outbound_use, use) == use) return;
   for (const PairId id : ids) update_copy(source, id);
+}
+
+// In proportion to their writes, and equally for the idle ones.
+void FluidZone::share_stream_grants(std::size_t source) {
+  const auto get_weight = [this](PairId id) { return get_dirty_rate(id) + 1; };
+  double pool_rate = 0;
+  double total_weight = 0;
+  for (const auto& [id, copy] : servers_[source].copies) {
+    if (!copy.is_streaming) continue;
+    pool_rate += static_cast<double>(copy.granted_rate);
+    total_weight += get_weight(id);
+  }
+  std::vector<PairId> changed_ids;
+  for (auto& [id, copy] : servers_[source].copies) {
+    if (!copy.is_streaming) continue;
+    const double rate = pool_rate * get_weight(id) / total_weight;
+    const bool is_unchanged = std::exchange(copy.stream_rate, rate) == rate;
+    const bool keeps_up = copy.is_caught_up && rate * kWireEfficiency > get_dirty_rate(id);
+    if (!is_unchanged && !keeps_up) changed_ids.push_back(id);
+  }
+  for (const PairId id : changed_ids) update_copy(source, id);
 }
 
 void FluidZone::begin_copy(std::size_t source, PairId id) {
@@ -131,16 +154,16 @@ void FluidZone::begin_copy(std::size_t source, PairId id) {
     copy.updated_at = now_;
     update_copy(source, id);
   }
-  request_report(source);
+  report_pair(source, id);
 }
 
-// Placement evicts standbys before a node is full, so the model's servers evict none.
 bool FluidZone::prepare_candidate(std::size_t server, PairId id, bool is_standby,
                                   bool may_overcommit) {
   Server& state = servers_[server];
   const FluidVolume& volume = get_volume(id);
   const auto existing = state.candidates.find(id);
-  const bool was_reserved = existing != state.candidates.end() && existing->second.is_reserved;
+  const bool is_new = existing == state.candidates.end();
+  const bool was_reserved = !is_new && existing->second.is_reserved;
   const bool is_reserved = !is_standby || volume.rules.standby() == pb::PlacementRules::RESERVED;
   const bool has_room =
       was_reserved ||
@@ -151,11 +174,31 @@ bool FluidZone::prepare_candidate(std::size_t server, PairId id, bool is_standby
   Candidate& candidate =
       state.candidates.try_emplace(id, Candidate{static_cast<double>(volume.stored_bytes)})
           .first->second;
+  state.encoder.mark_recovery_changed(id);
   candidate.is_standby = is_standby;
   candidate.is_reserved = is_reserved;
   if (was_reserved) refund_space(server, id);
   if (is_reserved) charge_space(server, id);
+  if (is_reserved && is_new && options_.is_thin) evict_standbys(server);
   return true;
+}
+
+// As on a real server, those of degraded volumes go last. Without credits, placement evicts them.
+void FluidZone::evict_standbys(std::size_t server) {
+  std::vector<PairId> ids;
+  std::uint64_t standby_bytes = 0;
+  for (const auto& [id, candidate] : servers_[server].candidates) {
+    if (candidate.is_reserved) continue;
+    ids.push_back(id);
+    standby_bytes += get_volume(id).stored_bytes;
+  }
+  std::stable_partition(ids.begin(), ids.end(),
+                        [this](PairId id) { return !get_volume(id).degraded_at; });
+  for (const PairId id : ids) {
+    if (standby_bytes <= get_thin_room(server)) return;
+    standby_bytes -= get_volume(id).stored_bytes;
+    remove_candidate(server, id);
+  }
 }
 
 void FluidZone::charge_space(std::size_t server, PairId id) {
@@ -188,7 +231,7 @@ void FluidZone::complete_standbys() {
 
 void FluidZone::fail_copy(std::size_t source, PairId id) {
   servers_[source].copies.at(id).state = pb::CopyReport::TARGET_UNREACHABLE;
-  request_report(source);
+  report_pair(source, id);
 }
 
 bool FluidZone::is_grant_void(std::size_t source, PairId id, const Copy& copy) const {
@@ -216,11 +259,9 @@ double FluidZone::get_dirty_rate(PairId id) const {
 
 void FluidZone::progress_copy(std::size_t source, PairId id, Copy& copy) {
   const double elapsed_seconds = to_seconds(now_ - std::exchange(copy.updated_at, now_));
+  if (!copy.has_begun || copy.state == pb::CopyReport::CUTTING_OVER || elapsed_seconds == 0) return;
   const auto found = servers_[copy.target].candidates.find(id);
-  if (!copy.has_begun || found == servers_[copy.target].candidates.end() ||
-      copy.state == pb::CopyReport::CUTTING_OVER) {
-    return;
-  }
+  if (found == servers_[copy.target].candidates.end()) return;
   Candidate& candidate = found->second;
   const auto stored_bytes = static_cast<double>(get_volume(id).stored_bytes);
   const double wire_bytes = copy.wire_rate * elapsed_seconds;
@@ -243,15 +284,18 @@ void FluidZone::update_copy(std::size_t source, PairId id) {
   copy.event_id = 0;
   const auto found = servers_[copy.target].candidates.find(id);
   if (!are_connected(source, copy.target) || found == servers_[copy.target].candidates.end()) {
-    copy.has_begun = false;
+    copy.has_begun = copy.is_streaming = false;
+    servers_[source].encoder.mark_recovery_changed(id);
     return schedule_copy_event(source, id, options_.copy_setup_time, &FluidZone::begin_copy);
   }
-  if (now_ >= servers_[source].grants_expire_at || copy.granted_rate == 0) return;
+  const double granted_rate =
+      copy.is_streaming ? copy.stream_rate : static_cast<double>(copy.granted_rate);
+  copy.is_caught_up = false;
+  if (now_ >= servers_[source].grants_expire_at || granted_rate == 0) return;
 
   Candidate& candidate = found->second;
   const double rate =
-      std::min(static_cast<double>(copy.granted_rate) * servers_[source].outbound_use,
-               servers_[copy.target].hardware_rate);
+      std::min(granted_rate * servers_[source].outbound_use, servers_[copy.target].hardware_rate);
   const double net_rate = rate * kWireEfficiency - get_dirty_rate(id);
   if (candidate.missing_bytes >= 1) {
     copy.wire_rate = rate;
@@ -262,9 +306,13 @@ void FluidZone::update_copy(std::size_t source, PairId id) {
     }
   } else if (copy.purpose == pb::CopyGrant::STANDBY) {
     copy.wire_rate = std::min(rate, get_dirty_rate(id) / kWireEfficiency);
+    servers_[source].encoder.mark_recovery_changed(id);
+    copy.is_caught_up = net_rate >= 0;
+    copy.is_streaming = options_.is_thin;
+    copy.stream_rate = granted_rate;
   } else {
     copy.state = pb::CopyReport::CUTTING_OVER;
-    request_report(source);
+    report_pair(source, id);
     schedule_copy_event(source, id, kCutoverTime + queue_commit(), &FluidZone::commit_cutover);
   }
   meter_.add_rate(copy.wire_rate, now_);
@@ -287,6 +335,7 @@ void FluidZone::commit_cutover(std::size_t source, PairId id) {
   ++volume.epoch;
   ++volume.cutover_count;
   servers_[copy.target].candidates.erase(id);
+  servers_[copy.target].encoder.mark_recovery_changed(id);
   servers_[copy.target].pair_ids.insert(id);
   servers_[copy.replaced].pair_ids.erase(id);
   refund_space(copy.replaced, id);
@@ -309,12 +358,13 @@ void FluidZone::end_copy(std::size_t source, PairId id) {
     return other != servers_[member].copies.end() && other->second.target == copy.target;
   });
   if (candidates.contains(id) && !is_shared) candidates.at(id).abandoned_at = now_;
-  request_report(source);
+  report_pair(source, id);
 }
 
 void FluidZone::remove_candidate(std::size_t server, PairId id) {
   const auto entry = servers_[server].candidates.extract(id);
   if (!entry) return;
+  servers_[server].encoder.mark_recovery_changed(id);
   if (entry.mapped().is_reserved) refund_space(server, id);
   for (const std::size_t member : get_volume(id).members) {
     if (servers_[member].copies.contains(id)) update_copy(member, id);

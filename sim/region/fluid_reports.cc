@@ -12,6 +12,7 @@ using std::chrono::seconds;
 constexpr Duration kGapPerRecentReport = std::chrono::microseconds(500);
 constexpr Duration kReportHistory = seconds(2);
 constexpr Duration kChangedInventoryInterval = seconds(1);
+constexpr double kLaggingSeconds = 0.1;  // As in StandbyStream.
 constexpr Duration kCandidateLifetime = seconds(15);
 
 }  // namespace
@@ -35,6 +36,10 @@ void FluidZone::report_periodically(std::size_t server) {
     remove_candidate(server, id);
   }
   if (!servers_[server].is_up || !is_placement_up_) return;
+  // A copy may have fallen behind without an event.
+  for (const auto& [id, copy] : servers_[server].copies) {
+    if (!copy.is_caught_up) servers_[server].encoder.mark_recovery_changed(id);
+  }
   send_report(server);
   servers_[server].confirmed_report_at = now_;
   send_grants(server);
@@ -85,31 +90,18 @@ void FluidZone::send_report(std::size_t server) {
   scheduler_due_at_ = now_;
 }
 
-// The model notes only which of a server's lists have changed, and the encoder finds the entries.
+// The model notes only that a server's inventory has changed, and the encoder finds the entries.
 void FluidZone::mark_changed_pairs(std::size_t server) {
   Server& state = servers_[server];
-  const auto mark_list = [&](std::vector<PairId>& previous_ids, std::vector<PairId> ids,
-                             void (ReportEncoder::*mark)(PairId)) {
-    for (const PairId id : previous_ids) (state.encoder.*mark)(id);
-    for (const PairId id : ids) (state.encoder.*mark)(id);
-    previous_ids = std::move(ids);
-  };
-  std::vector<PairId> copy_ids;
-  for (const auto& [id, copy] : state.copies) copy_ids.push_back(id);
-  for (const auto& [id, candidate] : state.candidates) copy_ids.push_back(id);
-  mark_list(state.marked_copy_ids, std::move(copy_ids), &ReportEncoder::mark_recovery_changed);
-  if (std::exchange(state.is_degraded_list_outdated, false)) {
-    mark_list(state.marked_degraded_ids,
-              {state.degraded_volume_ids.begin(), state.degraded_volume_ids.end()},
-              &ReportEncoder::mark_recovery_changed);
-    describe_peers(server);
-  }
+  if (std::exchange(state.are_peers_outdated, false)) describe_peers(server);
   if (!state.is_inventory_outdated || now_ - state.inventory_at < kChangedInventoryInterval) return;
   state.is_inventory_outdated = false;
   state.inventory_at = now_;
   std::vector<PairId> ids(state.pair_ids.begin(), state.pair_ids.end());
   for (const auto& [id, removed_at] : state.cached_copies) ids.push_back(id);
-  mark_list(state.marked_inventory_ids, std::move(ids), &ReportEncoder::mark_changed);
+  for (const PairId id : state.marked_inventory_ids) state.encoder.mark_changed(id);
+  for (const PairId id : ids) state.encoder.mark_changed(id);
+  state.marked_inventory_ids = std::move(ids);
 }
 
 void FluidZone::describe_pair(std::size_t server, PairId id, ReportEncoder::Section section,
@@ -149,6 +141,11 @@ void FluidZone::describe_pair(std::size_t server, PairId id, ReportEncoder::Sect
     entry.set_remaining_bytes(copy.has_begun && candidates.contains(id)
                                   ? static_cast<std::uint64_t>(candidates.at(id).missing_bytes)
                                   : get_volume(id).stored_bytes);
+    if (copy.is_streaming) {
+      const bool is_lagging =
+          static_cast<double>(entry.remaining_bytes()) > kLaggingSeconds * get_dirty_rate(id);
+      entry.set_stream_state(is_lagging ? pb::CopyReport::LAGGING : pb::CopyReport::CURRENT);
+    }
   }
   if (const auto found = state.candidates.find(id); found != state.candidates.end()) {
     const Candidate& candidate = found->second;

@@ -111,15 +111,20 @@ Result<PairId> FluidZone::create_volume(const FluidVolume& volume) {
 }
 
 void FluidZone::set_server_up(std::size_t server, bool is_up) {
-  servers_[server].is_up = is_up;
   if (is_up) servers_[server].restarted_at = now_;
+  set_server_reachable(server, is_up);
+}
+
+void FluidZone::set_server_reachable(std::size_t server, bool is_reachable) {
+  servers_[server].is_up = is_reachable;
   // A grant that answers a report from before the outage would schedule an event in the past.
   servers_[server].confirmed_report_at.reset();
-  while (!is_up && !servers_[server].copies.empty()) {
+  while (!is_reachable && !servers_[server].copies.empty()) {
     end_copy(server, servers_[server].copies.begin()->first);
   }
+  for (const PairId id : servers_[server].degraded_volume_ids) report_pair(server, id);
   mark_inventory_changed(server);
-  handle_fault(server, is_up ? kRejoinTime : kDetectionTime);
+  handle_fault(server, is_reachable ? kRejoinTime : kDetectionTime);
 }
 
 void FluidZone::set_link_up(std::size_t server, bool is_up) {
@@ -153,7 +158,7 @@ void FluidZone::handle_fault(std::size_t server, Duration detection_time) {
     volume.writer_at = now_ + from_seconds(delay);
     if (*volume.writer_at <= now_ + detection_time) continue;
     schedule_event(*volume.writer_at - now_, [this, id] {
-      for (const std::size_t member : get_volume(id).members) mark_changed(member);
+      for (const std::size_t member : get_volume(id).members) report_pair(member, id);
     });
   }
   std::vector<std::pair<std::size_t, PairId>> copies;
@@ -208,6 +213,7 @@ void FluidZone::update_pair(PairId id) {
   }
   for (const std::size_t member : volume.members) {
     servers_[member].degraded_volume_ids.insert(id);
+    report_pair(member, id);
     mark_changed(member);
   }
 }
@@ -234,6 +240,7 @@ void FluidZone::end_degradation(PairId id) {
   if (std::exchange(volume.is_unavailable, false)) --unavailable_count_;
   for (const std::size_t member : volume.members) {
     servers_[member].degraded_volume_ids.erase(id);
+    report_pair(member, id);
     mark_changed(member);
   }
 }
@@ -243,8 +250,13 @@ std::optional<Duration> FluidZone::get_longest_stall(const FluidVolume& volume) 
   return std::max({volume.longest_stall.value_or(Duration()), now_ - *volume.writer_at});
 }
 
+void FluidZone::report_pair(std::size_t server, PairId id) {
+  servers_[server].encoder.mark_recovery_changed(id);
+  request_report(server);
+}
+
 void FluidZone::mark_changed(std::size_t server) {
-  servers_[server].is_degraded_list_outdated = true;
+  servers_[server].are_peers_outdated = true;
   request_report(server);
 }
 

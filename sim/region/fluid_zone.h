@@ -31,7 +31,7 @@ struct ZoneOptions {
   std::size_t nodes_per_server = 1;  // `server_count` and the two figures above are then of nodes.
   // Whether the servers say that a relay may serve their writers. None ever does in this model.
   bool is_relay_possible = false;
-  // Whether members hold only their data, as from feature level 4, or else reserve their size.
+  // Feature level 4: members hold only their data instead of their size, and standbys are streamed.
   bool is_thin = false;
   bool has_snapshots = false;  // A nearly full server then reports low space.
   // The controller commits this many failovers and cutovers a second, in turn. 0 is no limit.
@@ -89,6 +89,10 @@ class FluidZone {
     bool has_begun = false;
     bool may_overcommit = false;
     std::uint64_t granted_rate = 0;
+    // A standby that has caught up once. The streams of a server share their grants.
+    bool is_streaming = false;
+    bool is_caught_up = false;
+    double stream_rate = 0;
     double wire_rate = 0;
     UsableRateEstimator usable_rate;
     Time updated_at;
@@ -123,10 +127,8 @@ class FluidZone {
     pb::NodeReport report;  // Without the encoder's lists.
     ReportEncoder encoder{/*stream_id=*/1};
     GrantDecoder grants;
-    std::vector<PairId> marked_copy_ids;
-    std::vector<PairId> marked_degraded_ids;
     std::vector<PairId> marked_inventory_ids;
-    bool is_degraded_list_outdated = false;
+    bool are_peers_outdated = false;
     bool is_inventory_outdated = true;
     bool is_report_scheduled = false;
     std::deque<Time> report_times;
@@ -145,6 +147,8 @@ class FluidZone {
   void set_domain(std::size_t server, const std::string& domain);
   Result<PairId> create_volume(const FluidVolume& volume);
   void set_server_up(std::size_t server, bool is_up);
+  // As if it were down, but without a restart.
+  void set_server_reachable(std::size_t server, bool is_reachable);
   void set_link_up(std::size_t server, bool is_up);
   // Its peers report a slow server, and it reports all of them.
   void set_server_slow(std::size_t server, bool is_slow);
@@ -212,6 +216,7 @@ class FluidZone {
   void end_degradation(PairId id);
   // Queues one record at the controller, and returns the time until it is committed.
   Duration queue_commit();
+  void report_pair(std::size_t server, PairId id);
   void mark_changed(std::size_t server);
   void mark_inventory_changed(std::size_t server);
   [[nodiscard]] bool are_connected(std::size_t first, std::size_t second) const;
@@ -237,6 +242,8 @@ class FluidZone {
   void update_copy(std::size_t source, PairId id);
   void progress_copy(std::size_t source, PairId id, Copy& copy);
   void share_hardware(std::size_t source);
+  void share_stream_grants(std::size_t source);
+  void evict_standbys(std::size_t server);
   void end_copy(std::size_t source, PairId id);
   void commit_cutover(std::size_t source, PairId id);
   // Returns false if the server lacks the space.

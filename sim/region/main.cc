@@ -57,6 +57,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--large-volume", options.large_volume_bytes, "The size of the only busy volume")
       ->transform(size)
       ->check(CLI::Range(kGiB, kMaxVolumeSize));
+  app.add_option("--largest-volumes", options.largest_volume_count,
+                 "How many of the volumes have 1 TB and are busy; a single failure hits one");
   app.add_flag("--reserved-standby", options.has_reserved_standby, "For the large volume");
   app.add_flag("--instant-warm-up", options.is_warm_up_instant,
                "Copies before the fault take no time");
@@ -93,13 +95,15 @@ int run_program(int argument_count, char** arguments) {
   add_seconds_option(app, "--correlated-hold-down", policy.correlated_hold_down, "In seconds");
   add_seconds_option(app, "--warm-up", options.warm_up, "Seconds before the fault");
   add_seconds_option(app, "--outage", options.outage, "Seconds until the fault ends");
+  add_seconds_option(app, "--restoration-time", options.restoration_time,
+                     "Seconds after a domain's return; with 0, the run ends with the stalls");
   add_seconds_option(app, "--expansion-delay", options.expansion_delay,
                      "Seconds until mass-loss adds servers");
   add_seconds_option(app, "--cut-duration", options.cut_duration,
                      "Seconds, at each end of link-flap");
   add_seconds_option(app, "--max-flap-period", options.max_flap_period, "In seconds");
   CLI11_PARSE(app, argument_count, arguments);
-  if (options.name.starts_with("domain-")) {
+  if (options.name.starts_with("domain-") || options.name == "random-loss") {
     if (app.count("--domains") == 0) options.zone.domain_count = 3;
     // The real controller committed 33,139 failovers in 1.8 s (journal/failure-domains.md).
     if (app.count("--commit-rate") == 0) options.zone.commits_per_second = 18'000;

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "placement/stall_forecast.h"
 #include "placement/status_reporter.h"
 #include "sim/region/failure_audit.h"
 #include "sim/region/sick_zone.h"
@@ -28,8 +29,6 @@ constexpr Duration kFlapStep = milliseconds(100);
 constexpr Duration kTakeoverTime = seconds(2);
 // The servers of a zone start within this time of its power's return.
 constexpr Duration kBootSpread = seconds(3);
-// How long the zone is observed after a domain has returned.
-constexpr Duration kRestorationTime = seconds(120);
 
 std::vector<FluidVolume> draw_volumes(const ScenarioOptions& options, std::mt19937_64& random) {
   std::normal_distribution<double> draw_normal;
@@ -60,6 +59,12 @@ std::vector<FluidVolume> draw_volumes(const ScenarioOptions& options, std::mt199
     }
   }
   std::ranges::shuffle(volumes, random);
+  for (std::size_t i = 0; i < std::min(options.largest_volume_count, volumes.size()); ++i) {
+    volumes[i].size_bytes = round_up(static_cast<std::uint64_t>(kMaxVolumeBytes), kMiB);
+    volumes[i].stored_bytes =
+        static_cast<std::uint64_t>(options.written_fraction * kMaxVolumeBytes);
+    volumes[i].writes_per_second = kMaxWritesPerSecond;
+  }
   if (options.large_volume_bytes == 0) return volumes;
   FluidVolume large{.size_bytes = options.large_volume_bytes,
                     .writes_per_second = kMaxWritesPerSecond};
@@ -95,7 +100,9 @@ class Scenario {
     double victim_fraction;  // Of the servers; at least one.
     Duration outage;
     void (Scenario::*inject_faults)();
-    bool hits_domain = false;  // Its stalls include the volumes that lose both members.
+    bool hits_domain = false;
+    bool counts_unavailable =
+        hits_domain;  // Its stalls include the volumes that lose both members.
   };
 
   static const std::map<std::string, Definition>& get_definitions() {
@@ -106,7 +113,8 @@ class Scenario {
         {"rack-loss", {0, seconds(1800), &Scenario::lose_rack}},
         {"domain-loss", {0, seconds(300), &Scenario::lose_domain, true}},
         {"domain-loss-with-leaders", {0, seconds(300), &Scenario::lose_domain_with_leaders, true}},
-        {"domain-flap", {0, seconds(300), &Scenario::flap_links, true}},
+        {"domain-flap", {0, seconds(300), &Scenario::flap_domain, true}},
+        {"random-loss", {kFailedFraction, seconds(300), &Scenario::lose_domain, false, true}},
         {"link-flap", {kFailedFraction, seconds(300), &Scenario::flap_links}},
         {"link-cut", {1, seconds(60), &Scenario::cut_links}},
         {"mass-loss", {kFailedFraction, seconds(600), &Scenario::lose_servers}},
@@ -196,6 +204,8 @@ class Scenario {
       victims_.resize(std::max(
           1L, std::lround(definition_.victim_fraction * static_cast<double>(victims_.size()))));
     }
+    if (victims_.size() == 1 && options_.largest_volume_count > 0)
+      victims_[0] = zone_->get_volume(PairId(1)).members[0];
     if (options_.affected_writer_stored_bytes == 0) return;
     for (const std::size_t server : victims_) {
       for (const PairId id : zone_->get_servers()[server].pair_ids) {
@@ -218,7 +228,9 @@ class Scenario {
     zone_->run_for(seconds(1));
     result_.figures["quiet_budget_use"] =
         (zone_->get_meter().get_total_bytes() - bytes) / get_budget();
-    result_.figures["standby_count"] = static_cast<double>(get_status().standby_count());
+    const pb::RecoveryStatus status = get_status();
+    result_.figures["standby_count"] = static_cast<double>(status.standby_count());
+    result_.figures["current_standby_count"] = static_cast<double>(status.current_standby_count());
     double standby_bytes = 0;
     for (const FluidZone::Server& server : zone_->get_servers()) {
       for (const auto& [id, copy] : server.candidates)
@@ -308,7 +320,31 @@ class Scenario {
     set_victims_up(true);
   }
 
+  // What `domain check-stop` would have said.
+  void forecast_domain_loss() {
+    pb::ForecastStop request;
+    request.set_domain(zone_->get_description(victims_[0]).domain());
+    const auto forecast =
+        placement::forecast_stop(zone_->get_scheduler(), request, 0, zone_->get_time());
+    if (!forecast.ok()) return;
+    result_.figures["forecast_no_target_count"] = static_cast<double>(forecast->no_target_count());
+    result_.figures["forecast_long_stall_count"] =
+        static_cast<double>(forecast->long_stall_count());
+    result_.figures["forecast_stall_max"] = forecast->expected_stall_seconds();
+  }
+
+  // As in scenarios/faults/domain_loss.py, the whole domain follows one log-uniform schedule.
+  void flap_domain() {
+    std::uniform_real_distribution<double> draw_fraction;
+    for (bool is_up = false; zone_->get_time() < fault_ends_at_ || is_up; is_up = !is_up) {
+      for (const std::size_t server : victims_) zone_->set_server_reachable(server, is_up);
+      zone_->run_for(
+          from_seconds(std::pow(to_seconds(options_.max_flap_period), draw_fraction(random_))));
+    }
+  }
+
   void lose_domain() {
+    if (definition_.hits_domain && options_.zone.domain_count > 0) forecast_domain_loss();
     set_victims_up(false);
     end_domain_loss();
   }
@@ -324,7 +360,8 @@ class Scenario {
 
   void end_domain_loss() {
     run_while_degraded(fault_ends_at_);
-    zone_->run_for(fault_ends_at_ - zone_->get_time());
+    const bool observes_return = options_.restoration_time > Duration();
+    if (observes_return) zone_->run_for(fault_ends_at_ - zone_->get_time());
     const pb::RecoveryStatus status = get_status();
     const auto no_space = status.queued_count_by_reason().find("no_space");
     auto& figures = result_.figures;
@@ -334,7 +371,8 @@ class Scenario {
                                         : static_cast<double>(no_space->second);
     const double bytes = zone_->get_meter().get_total_bytes();
     set_victims_up(true);
-    zone_->run_for(kRestorationTime);
+    if (!observes_return) return;
+    zone_->run_for(options_.restoration_time);
     figures["bytes_after_return"] = zone_->get_meter().get_total_bytes() - bytes;
     figures["final_standby_count"] = static_cast<double>(get_status().standby_count());
     count_shared_domains("final_");
@@ -538,8 +576,8 @@ class Scenario {
     double timed_out_write_rate = 0;
     for (const auto& [id, volume] : collect_outcomes()) {
       if (volume.was_unavailable) ++unavailable_count;
-      const bool is_counted =
-          !volume.was_unavailable || definition_.victim_fraction == 1 || definition_.hits_domain;
+      const bool is_counted = !volume.was_unavailable || definition_.victim_fraction == 1 ||
+                              definition_.counts_unavailable;
       if (!volume.stall || !is_counted) continue;
       stalls.push_back(to_seconds(*volume.stall));
       write_rate += volume.writes_per_second;

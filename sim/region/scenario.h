@@ -25,6 +25,8 @@ struct ScenarioOptions {
   // only its servers, and all other volumes are idle.
   std::uint64_t large_volume_bytes = 0;
   bool has_reserved_standby = false;  // That volume.
+  // This many of the volumes have the largest size, and a single failure hits the first of them.
+  std::size_t largest_volume_count = 0;
   // If not 0, the bytes that each volume stores, and that each affected one with a writer does.
   std::uint64_t stored_bytes = 0;
   std::uint64_t affected_writer_stored_bytes = 0;
@@ -37,6 +39,9 @@ struct ScenarioOptions {
   Duration timeout = std::chrono::seconds(1800);
   // Until the fault ends. The default depends on the scenario.
   std::optional<Duration> outage;
+  // How long the zone is observed after a domain has returned. With 0, the run ends with the
+  // stalls.
+  Duration restoration_time = std::chrono::seconds(120);
   std::size_t failure_count = 5;  // In "server-failures".
   std::size_t job_count = 1;      // How many of those run at once.
   // In "mass-loss": when as many servers are added as were lost.

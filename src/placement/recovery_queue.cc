@@ -114,7 +114,8 @@ void RecoveryQueue::add_demand(Task& task) {
   ++update_count_;
   Demand& demand = task.links.demand;
   if (!task.blocked_until && !task.is_standby()) {
-    demand.backlog_bytes = std::min(task.get_remaining_bytes(), kGiB);
+    demand.backlog_bytes =
+        std::clamp(task.get_remaining_bytes(), task.get_short_copy_bytes() / 4, kGiB);
     if (task.priority == Priority::kBackground && task.assignment) demand.background_move_count = 1;
   }
   if (task.is_standby()) {
@@ -175,12 +176,15 @@ std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,
     cursors.push_back({{rank + rank_offset, pair_id}, list.begin(), &list, rank_offset});
   };
   add_list(ready->second.started);
-  // The source with the longest queue ends last. No offset is negative, so none causes a preemption.
+  // The source with the longest queue ends last. No offset is negative, so none causes a
+  // preemption.
+  const double weight = priority <= Priority::kExposed ? kQueueLengthWeight : 0;
   std::size_t max_size = 0;
   for (const auto& [source, list] : ready->second.unstarted_by_source)
     max_size = std::max(max_size, list.size());
   for (const auto& [source, list] : ready->second.unstarted_by_source) {
-    add_list(list, kQueueLengthWeight * std::log2(static_cast<double>(max_size) / static_cast<double>(list.size())));
+    add_list(list,
+             weight * std::log2(static_cast<double>(max_size) / static_cast<double>(list.size())));
   }
   for (const auto& [key, list] : ready->second.standbys) {
     if (includes_standbys(key.first)) add_list(list);
