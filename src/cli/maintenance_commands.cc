@@ -181,6 +181,15 @@ Status resume_servers(const CliSession& session) {
   return change_mode(session, {{"mode", "in_service"}}, "is in service.");
 }
 
+// The cases of "The loss of a failure domain" in docs/capacity-planning.md.
+std::string describe_writer_outcome(const json& forecast) {
+  if (forecast.at("no_target_count") != 0 || forecast.at("unavailable_count") != 0)
+    return "some wait for the servers' return";
+  if (forecast.at("written_count") == 0) return "none is affected";
+  return forecast.value("full_copy_count", 1) == 0 ? "all resume from their standbys"
+                                                   : "all resume, some after a whole copy";
+}
+
 std::string format_stop_forecast(const json& forecast) {
   const auto join_field = [&](const char* key) {
     const auto names = forecast.value(key, std::vector<std::string>());
@@ -192,7 +201,11 @@ std::string format_stop_forecast(const json& forecast) {
        {"Down or in maintenance", join_field("absent_servers")},
        {"Volumes or segments", format_field(forecast, "pair_count")},
        {"  recently written", format_field(forecast, "written_count")},
+       {"Writers", describe_writer_outcome(forecast)},
+       {"Fill of the remaining servers",
+        fmt::format("{:.0f}%", 100 * forecast.value("remaining_fill", 0.0))},
        {"Longest write stall", format_seconds_field(forecast, "expected_stall_seconds")},
+       {"Would need a whole copy", format_field(forecast, "full_copy_count")},
        {"Would stall over 30 s", format_field(forecast, "long_stall_count")},
        {"Could not be copied", format_field(forecast, "no_target_count")},
        {"Would be unavailable", format_field(forecast, "unavailable_count")}});

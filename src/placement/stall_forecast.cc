@@ -203,6 +203,18 @@ bool is_server_absent(const ZoneMap& zone, const Node& node) {
                               [&](NodeIndex index) { return zone.get_node(index).is_reporting; });
 }
 
+double compute_remaining_fill(const ZoneMap& zone, const ServerSet& stopped_servers) {
+  double stored_bytes = 0;
+  double capacity_bytes = 0;
+  for (const Node& node : zone.get_nodes()) {
+    if (!node.is_reporting) continue;
+    stored_bytes += static_cast<double>(node.space.get_committed_bytes());
+    if (node.is_in_service() && !stopped_servers.contains(node.server))
+      capacity_bytes += static_cast<double>(node.space.get_physical_capacity());
+  }
+  return capacity_bytes > 0 ? stored_bytes / capacity_bytes : 0;
+}
+
 // Without their stalls, and each with the target that it would have alone.
 std::vector<PairForecast> list_affected_pairs(const Scheduler& scheduler, const ServerSet& servers,
                                               Time now) {
@@ -279,6 +291,7 @@ Result<pb::StopForecast> forecast_stop(const Scheduler& scheduler, const pb::For
       result.add_absent_server_names(node.get_server_name());
     }
   }
+  result.set_remaining_fill(compute_remaining_fill(zone, stopped_servers));
   std::vector<PairForecast> forecasts = list_affected_pairs(scheduler, stopped_servers, now);
   assign_targets(scheduler, stopped_servers, forecasts);
   estimate_stalls(scheduler, forecasts);
@@ -302,6 +315,8 @@ Result<pb::StopForecast> forecast_stop(const Scheduler& scheduler, const pb::For
       result.set_no_target_count(result.no_target_count() + 1);
       continue;
     }
+    if (forecast.missing_bytes >= replica.stored_bytes && replica.stored_bytes > 0)
+      result.set_full_copy_count(result.full_copy_count() + 1);
     result.set_expected_stall_seconds(
         std::max(result.expected_stall_seconds(), *forecast.stall_seconds));
     if (forecast.stall_seconds > kLongStallSeconds) {

@@ -311,6 +311,11 @@ TEST_F(DomainsTest, ForecastOfADomainTellsWhetherTheStandbysCanBePromoted) {
     set_domain_up("domain-0", false);
     EXPECT_EQ(wait_until_healthy(seconds(30)), written_percentage == 50);
     EXPECT_EQ(forecast.no_target_count() == 0, written_percentage == 50);
+    EXPECT_NEAR(forecast.remaining_fill(),
+                1.5 * 0.92 * static_cast<double>(written_percentage) / 100, 0.01);
+    if (written_percentage == 50) {
+      EXPECT_EQ(forecast.full_copy_count(), 0);
+    }
   }
 }
 
@@ -383,6 +388,21 @@ TEST_F(DomainsTest, ForecastOfADomainCountsThePairsInsideIt) {
   EXPECT_THAT(
       get_message(forecast_stop(zone.get_scheduler(), request, 10, zone.get_time()).status()),
       testing::HasSubstr("no domain named"));
+}
+
+TEST_F(DomainsTest, NewVolumesSpanDomainsWhileAllButOneAreFlapping) {
+  create_zone();
+  for (const bool is_up : {false, true, false, true}) {
+    for (std::size_t server = 0; server < options_.server_count; ++server) {
+      if (get_domain(server) != get_domain(0)) zone_->set_server_up(server, is_up);
+    }
+    zone_->run_for(seconds(4));
+  }
+  ASSERT_EQ(
+      std::ranges::count(zone_->get_scheduler().get_zone().get_nodes(), true, &Node::is_flapping),
+      12);
+  create_volumes(40, kGiB);
+  EXPECT_EQ(count_shared_pairs(), 0);
 }
 
 }  // namespace

@@ -229,7 +229,10 @@ TEST_F(RecoveryTest, SlowCopyLeavesItsUnusedRateToAnotherWriter) {
   const PairId slow_id = create_volumes(1, kGiB, kBusyRate);
   const PairId other_id = create_volumes(1, 2 * kGiB, kBusyRate);
   const std::size_t slow_source = get_primary(slow_id);
-  ASSERT_EQ(std::set({slow_source, get_mirror(slow_id), get_primary(other_id), get_mirror(other_id)}).size(), 4);
+  ASSERT_EQ(
+      std::set({slow_source, get_mirror(slow_id), get_primary(other_id), get_mirror(other_id)})
+          .size(),
+      4);
   zone_->set_hardware_rate(slow_source, kMiB);
   zone_->set_server_up(get_mirror(slow_id), false);
   zone_->set_server_up(get_mirror(other_id), false);
@@ -237,7 +240,8 @@ TEST_F(RecoveryTest, SlowCopyLeavesItsUnusedRateToAnotherWriter) {
   const double copied_bytes = get_copied_bytes();
   zone_->run_for(seconds(10));
   EXPECT_GE((get_copied_bytes() - copied_bytes) / 10 / get_budget(), 0.9);
-  EXPECT_TRUE(zone_->run_until([&] { return !zone_->get_volume(other_id).degraded_at; }, seconds(12)));
+  EXPECT_TRUE(
+      zone_->run_until([&] { return !zone_->get_volume(other_id).degraded_at; }, seconds(12)));
   EXPECT_LE(get_peak_budget_use(), 1);
 
   // Alone, it may again use whatever it can.
