@@ -1535,6 +1535,8 @@ components:
           type: [number, "null"]
         pair_count: *count
         written_count: {type: integer, description: Written in the last 30 minutes}
+        full_copy_count: {type: integer, description: Written pairs without a standby that would wait for a whole copy}
+        remaining_fill: {type: number, description: Two copies of all stored data over the capacity of the remaining servers. 0 if none remains}
         long_stall_count: {type: integer, description: Written pairs that would stall over 30 s}
         no_target_count: {type: integer, description: Written pairs that could not be copied}
         unavailable_count: {type: integer, description: Pairs that would have no live copy}
@@ -1574,12 +1576,13 @@ components:
           server: {type: string}
           is_up: {type: boolean}
           segment: {type: integer, description: An index into the volume's `segments`}
-          reason: {enum: [unconfirmed, later_writes, other_history, missing_blocks, untrusted_member, snapshots_only]}
+          reason: {enum: [unconfirmed, later_writes, other_history, missing_blocks, untrusted_member, snapshots_only, standby]}
           member_epoch: {type: integer, description: The last epoch in which the server was a member}
           is_set_aside: {type: boolean, description: "It can be exported or discarded, but not promoted"}
           hidden_copy_count: {type: integer, description: The further copies that the server has set aside. The next is listed once this one is gone}
           last_sequence: {type: integer, description: The sequence number of the copy's last write}
           size_bytes: *count
+          current_at: {type: [string, "null"], format: date-time, description: "Of a standby, which has every write that had been acknowledged by then"}
     Explanation:
       type: object
       additionalProperties: false

@@ -1,7 +1,8 @@
 /* A standby's stream (docs/copies.md): passes, the queue of writes beside the last pass, batches
  * that are late or lost, a crash of the standby, and a cutover from either member.
  * Properties: a standby with a consistent prefix equals the volume at that write, and the standby
- * equals the survivor once that has sent what either lists after the watermark.
+ * equals the survivor once that has sent what either lists after the watermark. A promoted standby
+ * is the volume at its last sequence number, and has no higher version.
  * From `copy` it takes the passes' pieces. The volume has one chunk of two blocks, and the value 0
  * is a trim. A chunk of zeros shows no version to a pass. Each message is one step of the standby's
  * log, so a crash loses a suffix of the messages, as a broken connection does. */
@@ -15,6 +16,7 @@
 #define PASS_KEEPS_PREFIX 8
 #define IGNORE_REVERT 9
 #define SKIP_LOST_BATCH 10
+#define PROMOTE_AS_LISTED 11     /* A promotion trusts the prefix that the operator has seen. */
 #ifndef BUG
 #define BUG 0
 #endif
@@ -38,6 +40,7 @@ byte last, peer_last, committed, fault_count;
 byte state, sent, pass_version, dirty_mask, dirty_version;
 /* The standby. A block's version is an upper bound, and the chunk's is the highest of them. */
 byte blocks[2] = 9, version, changed_mask, watermark, prefix = NONE;
+bool was_listed; /* For an operator, who may promote it at any later time. */
 
 /* The mask, both blocks, the version, the progress, and whether it is a piece, a batch, or a batch
  * that proves a prefix. */
@@ -116,6 +119,7 @@ init {
        :: kind == PIECE && BUG != PASS_KEEPS_PREFIX -> prefix = NONE
        :: else
        fi;
+       was_listed = was_listed || prefix != NONE;
        assert(prefix == NONE ||
               (prefix <= peer_last && blocks[0] == first[prefix] && blocks[1] == second[prefix]));
        clear_scratch() }
@@ -128,6 +132,12 @@ init {
        :: else
        fi;
        clear_scratch() }
+
+  /* The standby learns of its promotion, and continues the volume after its last write. */
+  :: atomic { was_listed && (prefix != NONE || BUG == PROMOTE_AS_LISTED) ->
+       sequence = (prefix != NONE -> prefix : watermark);
+       assert(blocks[0] == first[sequence] && blocks[1] == second[sequence] && version <= sequence);
+       break }
 
   /* One member dies. The other's BeginCopy makes the standby refuse the messages in flight. */
   :: atomic { true ->

@@ -12,6 +12,7 @@
 #include "sim/system/restored_member.h"
 #include "sim/system/space_checker.h"
 #include "sim/system/standby_checker.h"
+#include "sim/system/standby_promotion.h"
 #include "sim/system/tracer.h"
 #include "sim/system/turn_checker.h"
 #include "sim/system/zone_filler.h"
@@ -268,6 +269,7 @@ class Simulation {
       if (!wait_for_recovery()) return;
     }
     if (run_restored_member() && !wait_for_recovery()) return;
+    if (run_standby_promotion() && !wait_for_recovery()) return;
     // The audits read all snapshots from the stores at once, past the servers' limits on reads.
     verdict_.suspend_checks({"long_turn"});
     for (const auto& tenant : tenants_) {
@@ -351,6 +353,27 @@ class Simulation {
     member.restart_victim(/*evicts_standbys=*/random_.draw_chance(0.3));
     for (const auto& restart_agent : workload_.agent_restarters) restart_agent();
     run_guests(10s);
+    zone_.start();
+    return true;
+  }
+
+  // Returns whether it has injected a fault.
+  bool run_standby_promotion() {
+    StandbyPromotion promotion(zone_);
+    if (!GrayFailure::is_tolerable(workload_, faults_.get_damager()) || !promotion.kill_members()) {
+      return false;
+    }
+    // After 15 s, the standby has become a cached copy.
+    run_for(random_.draw_duration(0s, 20s));
+    const auto crash_holder = [&] {
+      if (!random_.draw_chance(0.3)) return;
+      promotion.get_holder().power_off();
+      promotion.get_holder().start();
+    };
+    crash_holder();
+    if (wait_until_clear([&] { return promotion.promote_standby(); })) crash_holder();
+    standby_promotion_count_ += promotion.is_committed() ? 1 : 0;
+    run_for(random_.draw_duration(0s, 5s));
     zone_.start();
     return true;
   }
@@ -481,6 +504,7 @@ class Simulation {
         .overcommitted_run_count = space_.has_seen_overcommitment() ? 1U : 0U,
         .full_disk_run_count = space_.has_seen_full_disk() ? 1U : 0U,
         .standby_chunk_count = standby_chunk_count_,
+        .standby_promotion_count = standby_promotion_count_,
         .audit_count = durability_.get_audit_count(),
         .restore_count = zone_.get_etcd().get_erase_count()};
     for (const auto& [id, history] : zone_.get_volumes()) {
@@ -509,6 +533,7 @@ class Simulation {
   std::vector<std::string> script_;
   std::optional<ZoneFiller> filler_;
   std::uint64_t standby_chunk_count_ = 0;
+  std::uint64_t standby_promotion_count_ = 0;
   std::vector<std::unique_ptr<Tenant>> tenants_;
   std::uint64_t healthy_count_ = 0;
 };
@@ -528,6 +553,7 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   overcommitted_run_count += other.overcommitted_run_count;
   full_disk_run_count += other.full_disk_run_count;
   standby_chunk_count += other.standby_chunk_count;
+  standby_promotion_count += other.standby_promotion_count;
   audit_count += other.audit_count;
   restore_count += other.restore_count;
   return *this;

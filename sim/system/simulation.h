@@ -24,6 +24,7 @@ struct Statistics {
   std::uint64_t overcommitted_run_count = 0;
   std::uint64_t full_disk_run_count = 0;  // A write waited for credit that no disk could give.
   std::uint64_t standby_chunk_count = 0;  // Compared with a member's.
+  std::uint64_t standby_promotion_count = 0;
   std::uint64_t audit_count = 0;
   std::uint64_t restore_count = 0;
 

@@ -241,15 +241,20 @@ JsonView render_attachment(const ZoneAddresses& zone, const pb::Volume& volume) 
 JsonView render_kept_copies(const pb::Volume& volume) {
   return render_array(volume.kept_copies(), [](const pb::KeptCopyStatus& status) -> JsonView {
     const pb::KeptCopy& copy = status.copy();
-    return {{"server", status.server_name()},
-            {"segment", status.segment_index()},
-            {"is_up", status.is_up()},
-            {"reason", absl::AsciiStrToLower(pb::KeptCopy::Reason_Name(copy.reason()))},
-            {"member_epoch", copy.member_epoch()},
-            {"is_set_aside", copy.is_set_aside()},
-            {"hidden_copy_count", copy.hidden_copies_size()},
-            {"last_sequence", copy.last_sequence()},
-            {"size_bytes", copy.size_bytes()}};
+    return {
+        {"server", status.server_name()},
+        {"segment", status.segment_index()},
+        {"is_up", status.is_up()},
+        {"reason", absl::AsciiStrToLower(pb::KeptCopy::Reason_Name(copy.reason()))},
+        {"member_epoch", copy.member_epoch()},
+        {"is_set_aside", copy.is_set_aside()},
+        {"hidden_copy_count", copy.hidden_copies_size()},
+        {"last_sequence", copy.last_sequence()},
+        {"size_bytes", copy.size_bytes()},
+        {"current_at",
+         copy.reason() == pb::KeptCopy::STANDBY
+             ? JsonView(format_wall_time(WallTime(std::chrono::milliseconds(copy.unix_time_ms()))))
+             : JsonView()}};
   });
 }
 
@@ -351,6 +356,8 @@ JsonView render_stop_forecast(const std::string& zone, const pb::StopForecast& f
            is_bounded ? JsonView(forecast.expected_stall_seconds()) : JsonView()},
           {"pair_count", forecast.pair_count()},
           {"written_count", forecast.written_count()},
+          {"full_copy_count", forecast.full_copy_count()},
+          {"remaining_fill", forecast.remaining_fill()},
           {"long_stall_count", forecast.long_stall_count()},
           {"no_target_count", forecast.no_target_count()},
           {"unavailable_count", forecast.unavailable_count()},

@@ -89,6 +89,12 @@ std::string describe_promotion_loss(const json& explanation, const json& copy) {
       "volume has reached epoch {})",
       format_field(copy, "last_sequence"), format_field(copy, "server"),
       format_field(copy, "member_epoch"), format_field(segment, "epoch"));
+  if (copy.at("reason") == "standby") {
+    text = fmt::format(
+        "every write that was acknowledged after {} (sequence number {}), and the snapshots unless "
+        "a member returns",
+        format_field(copy, "current_at"), format_field(copy, "last_sequence"));
+  }
   const json& newest = *std::ranges::find(explanation.at("kept_copies"), copy.at("segment"),
                                           [](const json& other) { return other.at("segment"); });
   if (newest != copy) {
@@ -177,7 +183,8 @@ CommandList list_kept_copy_commands() {
   discard_parameters.push_back({"--set-aside", kFlag, "", "Required for a copy that is set aside"});
   return {
       make_api_command(
-          {"volume promote", "Continue a volume that has lost both replicas from a kept copy",
+          {"volume promote",
+           "Continue a volume that has lost both replicas from its standby or a kept copy",
            "volume promote a/db --from a-server-2 --accept-data-loss", parameters},
           promote_copy),
       make_api_command({"volume discard-copy", "Delete a copy that a former member has kept",

@@ -187,6 +187,11 @@ std::string describe_kept_copy(const json& copy) {
   if (reason == "other_history") return "belongs to another history than the members";
   if (reason == "missing_blocks") return "may have blocks that a member cannot read";
   if (reason == "snapshots_only") return "has only snapshots or blocks, which a member may lack";
+  if (reason == "standby") {
+    return fmt::format(
+        "is a standby with the writes that were acknowledged until {}, and without snapshots",
+        format_field(copy, "current_at"));
+  }
   if (reason == "untrusted_member")
     return "is a member's replica that may lack acknowledged writes";
   return "is kept until both members have shown that they hold its data";

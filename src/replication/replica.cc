@@ -29,6 +29,13 @@ Epoch get_member_epoch(const pb::ReplicaRecord& record, bool is_member) {
   return Epoch(std::max(record.member_epoch(), record.cutover_epoch() + 1));
 }
 
+const pb::ConsistentPrefix* find_consistent_prefix(const pb::ReplicaRecord& record) {
+  const bool has_prefix = record.is_candidate() && record.completed_epoch() == 0 &&
+                          record.copy_progress().has_prefix() && !record.is_suspect() &&
+                          !record.is_unverified();
+  return has_prefix ? &record.copy_progress().prefix() : nullptr;
+}
+
 Replica::Replica(NodeId node_id, std::uint64_t instance, pb::ReplicaRecord record,
                  const StoredReplica& stored, Time now)
     : node_id_(node_id),
@@ -133,17 +140,16 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
   const bool is_named = names_member(config, node_id_);
   if (is_intact()) record_.set_member_epoch(get_epoch());
   ReplicaState state = state_;
-  if (is_candidate()) {
+  if (is_promoted_by(config)) {
+    promote_kept_copy(config);
+    state = ReplicaState::kMember;
+  } else if (is_candidate()) {
     if (is_named || config.retained_node_id() == node_id_) {
       state = promote_candidate(config) ? ReplicaState::kMember : ReplicaState::kPartialMember;
     } else if (is_complete_copy() && config.epoch() > get_epoch()) {
       // It has lost its race, and keeps its chunks for the next attempt.
       state = ReplicaState::kUnusedCandidate;
     }
-  } else if (config.primary().node_id() == node_id_ && config.epoch() == config.history_id() &&
-             config.epoch() > get_epoch() && !is_partial()) {
-    promote_kept_copy(config);
-    state = ReplicaState::kMember;
   } else if (is_named && !have_same_members(config, get_config())) {
     // Both members of a new pair took part in its cutover. One that has no record of that has lost
     // it, or the config does not descend from its history.
@@ -426,11 +432,17 @@ void Replica::announce_append(ByteRange range, const Buffer& data) const {
 }
 
 std::optional<pb::ConsistentPrefix> Replica::get_consistent_prefix() const {
-  if (!is_incomplete_candidate() || !record_.copy_progress().has_prefix() || record_.is_suspect() ||
-      record_.is_unverified()) {
-    return std::nullopt;
-  }
-  return record_.copy_progress().prefix();
+  const pb::ConsistentPrefix* prefix = find_consistent_prefix(record_);
+  return prefix != nullptr ? std::optional(*prefix) : std::nullopt;
+}
+
+bool Replica::is_promotable_standby() const {
+  return get_consistent_prefix() && !get_config().has_layout();
+}
+
+bool Replica::is_promoted_by(const pb::VolumeConfig& config) const {
+  return config.primary().node_id() == node_id_ && config.epoch() == config.history_id() &&
+         config.epoch() > get_epoch() && (is_candidate() ? is_promotable_standby() : !is_partial());
 }
 
 }  // namespace bulkhead

@@ -197,6 +197,10 @@ class Replica {
   }
   // Empty unless it is an incomplete candidate that holds the volume as a crash could have left it.
   [[nodiscard]] std::optional<pb::ConsistentPrefix> get_consistent_prefix() const;
+  // Whether it has such a prefix, and the volume has no segments, whose prefixes would differ.
+  [[nodiscard]] bool is_promotable_standby() const;
+  // Whether `config` is an operator's promotion of this copy.
+  [[nodiscard]] bool is_promoted_by(const pb::VolumeConfig& config) const;
 
   // A member without space for the config's size serves the range that it has.
   [[nodiscard]] bool is_undersized() const { return stored_.size < get_config().size_bytes(); }
@@ -399,5 +403,7 @@ class Replica {
 // The last epoch in which the replica knows that it was a member with every write. Its config may
 // be a later one.
 Epoch get_member_epoch(const pb::ReplicaRecord& record, bool is_member);
+// See Replica::get_consistent_prefix(). Null if it has none.
+const pb::ConsistentPrefix* find_consistent_prefix(const pb::ReplicaRecord& record);
 
 }  // namespace bulkhead

@@ -119,10 +119,13 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
        config.SerializeAsString() == current.SerializeAsString())) {
     return;
   }
+  space_.remove_missing_replica(config);
   if (config.is_deleted()) {
     try_delete_replica(*replica, Cause::kTombstone);
     return;
   }
+  if (replica->is_candidate() && replica->is_promoted_by(config) && !prepare_promotion(*replica))
+    return space_.add_missing_replica(config);
   // An old disk may hold an incomplete standby that has since become a member.
   if (is_named_by(config) && !space_.try_reserve_replica(id, Eviction::kAllCandidates)) {
     BULKHEAD_CHECK(try_delete_replica(*replica, Cause::kEviction), "pair {:016x}", id);
@@ -130,6 +133,18 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
   }
   update_config(*replica, config);
   if (replica->is_former_member()) try_delete_replica(*replica, Cause::kRelease);
+}
+
+// It may be the last copy, so it needs room only for its data, and waits for that.
+bool ReplicaTable::prepare_promotion(Replica& standby) {
+  if (!space_.try_reserve_rows(standby.get_id())) {
+    space_.set_volume_health(standby.get_id(), SpaceManager::VolumeHealth::kUnavailable);
+    return false;
+  }
+  // No chunk's version may exceed the last sequence number, or a later copy would miss its writes.
+  const Sequence sequence(standby.get_consistent_prefix()->max_sequence());
+  store_.reset_sequence(standby.get_id(), sequence, sequence);
+  return true;
 }
 
 void ReplicaTable::create_member(const pb::VolumeConfig& config) {

@@ -137,6 +137,7 @@ class ReplicaTable {
   void recover_snapshot_record(Replica& replica);
   void handle_snapshot_change(PairId id);
   void import_markers(Replica& replica);
+  bool prepare_promotion(Replica& standby);
   void update_config(Replica& replica, const pb::VolumeConfig& config);
   // Turns a former member into a candidate or deletes it, unless it must be kept as it is.
   Status prepare_former_member(Replica& replica, NodeId source_id, const pb::BeginCopy& begin);

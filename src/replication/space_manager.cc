@@ -472,10 +472,12 @@ Status SpaceManager::allocate(std::uint64_t byte_count, Eviction eviction,
 }
 
 Status SpaceManager::admit_copy(const pb::BeginCopy& begin) {
-  if (!is_evictable_copy(begin)) return {};
   const PairId id(begin.config().volume_id());
   // The controller is asked only about a copy without a source.
-  if (get_volume_health(id) == VolumeHealth::kDegraded) volume_healths_.erase(id);
+  set_volume_health(id, begin.is_standby()
+                            ? VolumeHealth::kHealthy
+                            : std::min(get_volume_health(id), VolumeHealth::kDegraded));
+  if (!is_evictable_copy(begin)) return {};
   if (replicas_.find_replica(id) == nullptr)
     store_.request_cache_eviction(begin.config().size_bytes());
   if (!make_room_for_standby())
@@ -618,6 +620,9 @@ SpaceManager::VolumeHealth SpaceManager::get_volume_health(PairId id) const {
 }
 
 void SpaceManager::set_volume_health(PairId id, VolumeHealth health) {
+  // That decides whether a standby is listed for a promotion.
+  if (is_volume_available(id) == (health == VolumeHealth::kUnavailable))
+    replicas_.notify_change(id);
   if (health == VolumeHealth::kHealthy) {
     volume_healths_.erase(id);
   } else if (replicas_.find_replica(id) != nullptr) {
@@ -675,7 +680,7 @@ void SpaceManager::retry_allocations() {
     if (was_undersized && !replica->is_undersized()) replicas_.unpair_replica(*replica);
   }
   for (const auto& [id, config] : std::exchange(missing_replicas_, {}))
-    replicas_.create_member(config);
+    replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
   // Pinned bytes fall in the background, and other shards' replicas become evictable.
   if (!missing_replicas_.empty() || !undersized_ids_.empty())
     allocation_timer_.start(kAllocationRetryInterval, [this] { retry_allocations(); });

@@ -89,6 +89,10 @@ class SpaceManager {
   [[nodiscard]] bool is_volume_available(PairId id) const {
     return get_volume_health(id) != VolumeHealth::kUnavailable;
   }
+  // Whether the replica is a standby that an operator may have to promote.
+  [[nodiscard]] bool is_last_standby(const Replica& replica) const {
+    return !is_volume_available(replica.get_id()) && replica.is_promotable_standby();
+  }
   [[nodiscard]] const absl::btree_set<PairId>& get_cached_ids() const { return cached_ids_; }
 
   // The config of a volume that names this node, but for which there was no space; or null.

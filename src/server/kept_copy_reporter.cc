@@ -22,13 +22,17 @@ pb::KeptCopy::Reason convert_to_reason(Disposal disposal) {
 
 pb::KeptCopy::Reason derive_reason(const Replica& replica) {
   if (replica.is_member()) return pb::KeptCopy::UNTRUSTED_MEMBER;
+  if (replica.is_candidate()) return pb::KeptCopy::STANDBY;
   if (replica.is_partial() && !replica.is_image()) return pb::KeptCopy::SNAPSHOTS_ONLY;
   return convert_to_reason(replica.decide_release());
 }
 
 pb::KeptCopy describe_copy(const Replica& replica) {
-  const Sequence last_sequence = replica.get_stored().last_sequence;
+  const std::optional<pb::ConsistentPrefix> prefix = replica.get_consistent_prefix();
+  const Sequence last_sequence =
+      prefix ? Sequence(prefix->sequence()) : replica.get_stored().last_sequence;
   pb::KeptCopy copy;
+  if (prefix) copy.set_unix_time_ms(prefix->unix_time_ms());
   copy.set_volume_id(replica.get_id());
   copy.set_reason(derive_reason(replica));
   copy.set_history_id(replica.get_history().get_id());
@@ -43,7 +47,9 @@ pb::KeptCopy describe_copy(const Replica& replica) {
 // The controller lists one copy for each node. The replica goes first, since it can be promoted.
 std::vector<Replica*> list_kept_copies(ReplicaTable& replicas, PairId id) {
   std::vector<Replica*> copies = replicas.get_images().list_images(id);
-  if (Replica* replica = replicas.find_replica(id); replica != nullptr && replica->is_kept_copy())
+  if (Replica* replica = replicas.find_replica(id);
+      replica != nullptr &&
+      (replica->is_kept_copy() || replicas.get_space().is_last_standby(*replica)))
     copies.insert(copies.begin(), replica);
   return copies;
 }
@@ -67,7 +73,8 @@ bool KeptCopyReporter::update_replica(PairId id) {
 
 void KeptCopyReporter::discard_listed_copy(const pb::KeptCopy& copy) {
   const std::vector<Replica*> kept = list_kept_copies(replicas_, PairId(copy.volume_id()));
-  if (!kept.empty() && kept.front()->is_image() == copy.is_set_aside() &&
+  if (!kept.empty() && !kept.front()->is_candidate() &&
+      kept.front()->is_image() == copy.is_set_aside() &&
       have_same_position(describe_copy(*kept.front()), copy)) {
     replicas_.discard_kept_copy(*kept.front());
   }

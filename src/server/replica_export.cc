@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/file_descriptor.h"
+#include "common/units.h"
 #include "common/volume_id.h"
 #include "io/event_loop.h"
 #include "io/file_disk.h"
@@ -65,9 +66,21 @@ Status copy_data(EventLoop& loop, Store& store, PairId pair_id, const BlockCiphe
   return {};
 }
 
+// Null unless the replica is a standby that holds the volume as a crash could have left it.
+const pb::ConsistentPrefix* find_prefix(const Store& store, const pb::ReplicaRecord& record) {
+  const bool is_damaged = store.get_log_damage() &&
+                          store.get_log_damage()->affects(PairId(record.config().volume_id()));
+  return is_damaged ? nullptr : find_consistent_prefix(record);
+}
+
 std::string find_outdated_reason(const Store& store, const pb::ReplicaRecord& record,
                                  PairId pair_id) {
   if (record.is_retained_image()) return "it was set aside, and the volume has moved on";
+  if (const pb::ConsistentPrefix* prefix = find_prefix(store, record)) {
+    return fmt::format(
+        "it is a standby, with the writes that were acknowledged until {}",
+        format_wall_time(WallTime(std::chrono::milliseconds(prefix->unix_time_ms()))));
+  }
   if (record.is_candidate()) return "it is a copy that is not known to have become a member";
   if (!names_member(record.config(), store.get_node_id())) {
     return "it is a former member, and the volume has moved on";
@@ -97,18 +110,22 @@ struct OpenedShard {
   std::unique_ptr<Store> store;
 };
 
-bool is_complete_copy(const pb::ReplicaRecord& record) {
-  return record.is_retained_image() ||
+bool is_complete_copy(const Store& store, const pb::ReplicaRecord& record) {
+  return record.is_retained_image() || find_prefix(store, record) != nullptr ||
          (!record.is_partial() && (!record.is_candidate() || record.completed_epoch() != 0));
 }
 
 Epoch get_data_epoch(const Store& store, const pb::ReplicaRecord& record) {
+  if (find_consistent_prefix(record) != nullptr)
+    return get_member_epoch(record, /*is_member=*/false);
   return get_member_epoch(
       record, record.is_candidate() || names_member(record.config(), store.get_node_id()));
 }
 
 // Release 0.4.0 set a copy aside as a clone, with its sequence number in the record.
 Sequence get_last_sequence(const StoredReplica& replica, const pb::ReplicaRecord& record) {
+  if (const pb::ConsistentPrefix* prefix = find_consistent_prefix(record))
+    return Sequence(prefix->sequence());
   return record.is_retained_image() && !replica.is_retained && record.has_kept_blocks()
              ? Sequence(record.kept_blocks().last_sequence())
              : replica.last_sequence;
@@ -146,7 +163,7 @@ std::vector<StoredCopy> list_stored_copies(const std::shared_ptr<OpenedShard>& s
     const bool is_parsed = record.ParseFromString(replica.metadata);
     if (id != pair_id && !(record.is_retained_image() && record.config().volume_id() == pair_id))
       continue;
-    copies.push_back({shard, id, record, is_parsed && is_complete_copy(record),
+    copies.push_back({shard, id, record, is_parsed && is_complete_copy(store, record),
                       get_data_epoch(store, record), get_last_sequence(replica, record)});
   }
   return copies;
@@ -177,7 +194,7 @@ Result<ExportSummary> write_image(EventLoop& loop, Store& store, PairId pair_id,
     return make_error(StatusCode::kDataLoss, "the replica of volume {} has invalid metadata",
                       format_volume_id(pair_id));
   }
-  if (!is_complete_copy(record)) {
+  if (!is_complete_copy(store, record)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "this disk has only an incomplete copy of volume {}; export it from the "
                       "disk of its primary or its mirror",

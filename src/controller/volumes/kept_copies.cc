@@ -88,9 +88,12 @@ bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is
   if (is_first) node.kept_copies.clear();
   for (const VolumeId id : convert_integers<VolumeId>(heartbeat.unkept_volume_ids())) {
     const auto copy = node.kept_copies.extract(id);
-    // A former member has been deleted. A member has only become trusted.
-    if (copy && copy.mapped().reason() != pb::KeptCopy::UNTRUSTED_MEMBER)
+    // A former member has been deleted. A member has only become trusted, and a standby's volume
+    // available.
+    if (copy && copy.mapped().reason() != pb::KeptCopy::UNTRUSTED_MEMBER &&
+        copy.mapped().reason() != pb::KeptCopy::STANDBY) {
       node.unknown_ids.erase(id);
+    }
   }
   for (const pb::KeptCopy& copy : heartbeat.kept_copies()) {
     node.kept_copies[VolumeId(copy.volume_id())] = copy;
@@ -213,6 +216,11 @@ Result<NodeId> plan_discard(const ZoneState& zone, VolumeId id, const pb::Volume
                       "volume {} is unavailable, so this may be its last copy: promote it, or "
                       "delete the volume",
                       record->name());
+  }
+  if (holder->kept_copies.at(id).reason() == pb::KeptCopy::STANDBY) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the copy of volume {} on server {} is a standby, which needs no discard",
+                      format_volume_id(id), selector.server_name());
   }
   if (record == nullptr || record->is_deleted()) return holder->get_id();
   if (const auto* snapshot = find_last_snapshot_copy(zone, *record, {holder->get_id()})) {

@@ -1,0 +1,60 @@
+"""A volume that has lost both members continues from its standby."""
+
+from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+
+DATA = generate_data(MIB, seed=1)
+NEW_BLOCK = generate_data(4 * KIB, seed=2)
+
+
+def explain_volume(cluster):
+    return cluster.cli.run("volume", "explain", "a/db")
+
+
+def list_kept_copies(cluster):
+    return {copy["server"]: copy["reason"] for copy in explain_volume(cluster)["kept_copies"]}
+
+
+def wait_for_consistent_standby(cluster):
+    def find_standby():
+        explanation = explain_volume(cluster)
+        status = explanation["standby_status"]
+        return status and status["is_consistent"] and explanation["standby_server"]
+
+    return wait_until(find_standby, "the standby has a consistent prefix", 60)
+
+
+def test_standby_is_exported_and_promoted_when_both_members_are_lost(start_cluster, tmp_path):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="32MiB")
+    cluster.create_volume("db", MIB)
+    cluster.cli.run("recovery", "configure", "--zone", "a", "--standby", "off")
+    write_range(connect_nbd(cluster.attach_volume("db")), DATA)
+    cluster.cli.run("recovery", "configure", "--zone", "a", "--standby", "on")
+    standby = wait_for_consistent_standby(cluster)
+    assert list_kept_copies(cluster) == {}
+    volume = cluster.wait_for_health("db")
+    members = [volume["primary"], volume["mirror"]]
+
+    cluster.kill_processes(*members)
+    wait_until(lambda: list_kept_copies(cluster) == {standby: "standby"}, "it is listed", 60)
+    copy = explain_volume(cluster)["kept_copies"][0]
+    promotion = ("volume", "promote", "a/db", "--from", standby)
+    assert f"acknowledged after {copy['current_at']}" in cluster.cli.run_failing(*promotion)
+
+    cluster.stop_processes(standby)
+    export = cluster.cli.run(
+        "volume", "export", volume["id"], "--output", tmp_path / "image",
+        "--disk", cluster.get_process(standby).data_directory / "disk",
+        "--epoch", copy["member_epoch"], "--last-sequence", copy["last_sequence"])
+    assert export["may_be_outdated"]
+    assert (tmp_path / "image").read_bytes() == DATA
+    cluster.start_processes(standby)
+
+    cluster.force_removal(members[1])
+    wait_until(lambda: cluster.cli.try_run(*promotion, "--accept-data-loss").returncode == 0,
+               "the standby is promoted", 60)
+    handle = connect_nbd(cluster.attach_volume("db"))
+    write_range(handle, NEW_BLOCK)
+    cluster.start_processes(members[0])
+    wait_until(lambda: list_kept_copies(cluster) == {members[0]: "other_history"},
+               "the old member is kept", 60)
+    assert read_range(handle, MIB) == NEW_BLOCK + DATA[len(NEW_BLOCK):]
