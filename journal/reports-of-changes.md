@@ -66,6 +66,8 @@ was cheap only while a later report replaced an earlier one. A turn now applies 
 
 ### The limit, and what stands in the way
 
+This section describes the state before the work on [the rate of cutovers](cutover-rate.md).
+
 The target is 3 s from the detection, and it is missed by a factor of two. etcd is not the limit: its leader used 0.6 cores for 14,000 records a second in deferred batches,
 so its processor time would allow about 23,000 a second for each core, or 4 s on one core. Written one key for each record, as the seeding does, it took 24,000 a second on several cores, or 3.9 s.
 Its highest rate of deferred batches was not measured. The two main threads are the limit, with 60 us for each cutover in placement and 50 us in the controller, where 3 s allow 32 us.
