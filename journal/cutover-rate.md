@@ -38,11 +38,11 @@ The other changes were not timed apart, because the noise exceeded each of them.
 | Group | Change | Share |
 |---|---|---|
 | 1 | The controller handles proposals and commits in batches, and prefetches their records. It drops a repeated cutover | Looking up the record of a proposal: 4.6% to under 1.5% |
-| 1 | Messages are parsed into arenas, and a change holds its record once | `malloc` and `free` in the controller: 14% to 10% |
+| 1 | Messages are parsed into arenas, and a change holds its record once | `malloc` and `free` in the controller: 14% to 11% |
 | 1 | No config is encoded for a server that is down, and no line is formatted that the log would drop | A third of the configs, by count |
 | 1 | Deferred batches may use all six write slots | Unknown. It had gained nothing while the thread was the limit |
 | 1 | Placement prefetches the tasks of a report, and seeks no better target for a current standby | Looking up holders: 5.4% to 1.5% |
-| 1 | A server with many degraded replicas holds its inventory back for 3 s | Inventories and their review: 11% to under 2% in the first two seconds |
+| 1 | A server with many degraded replicas holds its inventory back for 3 s | Inventories and their review were 11%. They move to the end of the storm, and cost as much there |
 | 2 | A task whose position is unchanged stays in its queue. A grant that has its base rate is not looked up again. Grants are built in an arena. A storm leaves the review of standbys to the sweep | Up to 6%, 5%, unknown and 7% before. Not profiled afterwards |
 
 ## With the leaders lost
@@ -57,7 +57,7 @@ The median from grant to proposal fell from 2.4 s to 0.2 s. Of the remaining tim
 
 ## What failed, and wrong guesses
 
-- **Huge pages had been tried twice and dismissed.** The first time they gained 14% in the region model, and the second time the noise hid the gain.
+- **Huge pages had been tried twice and dismissed.** The first time they gained 14% in the region model, and the second time the noise probably hid the gain.
 - **Another allocator.** mimalloc took 5 to 14% off the threads, and jemalloc with huge pages 20%. The same program is the server, whose idle memory relies on glibc's `malloc_trim`, and glibc's own huge pages gain as much.
 - **A search with several independent probes in each step,** for the nodes' sorted lists, which are a fifth of placement's time. With 4 or 8 ways it took 710 to 1,000 ns against 520 to 710 ns for `lower_bound`, whose speculation already prefetches.
 - **Ten report entries for each cutover** included the domain's return. Before it there are six, and a short copy's entries were therefore not merged.
