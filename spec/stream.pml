@@ -17,6 +17,7 @@
 #define IGNORE_REVERT 9
 #define SKIP_LOST_BATCH 10
 #define PROMOTE_AS_LISTED 11     /* A promotion trusts the prefix that the operator has seen. */
+#define PREFIX_TAKES_PASS_VERSION 12 /* A later stream gives a prefix versions beyond its writes. */
 #ifndef BUG
 #define BUG 0
 #endif
@@ -113,7 +114,12 @@ init {
        if :: mask & 1 -> blocks[0] = left :: else fi;
        if :: mask & 2 -> blocks[1] = right :: else fi;
        changed_mask = (version > watermark -> changed_mask : 0) | mask;
-       version = sequence; watermark = MAX(watermark, progress);
+       if
+       :: kind != PIECE && prefix != NONE && BUG != PREFIX_TAKES_PASS_VERSION ->
+          version = MAX(version, progress)
+       :: else -> version = sequence
+       fi;
+       watermark = MAX(watermark, progress);
        if
        :: kind == LATE_BATCH || (kind == BATCH && prefix != NONE) -> prefix = progress
        :: kind == PIECE && BUG != PASS_KEEPS_PREFIX -> prefix = NONE

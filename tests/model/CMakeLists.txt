@@ -86,7 +86,7 @@ add_model_controls(copy MACROS HAS_LOST_WRITE=1 BUGS KEEP_WATERMARK_WITHOUT_PROO
 add_model_test(stream two_faults holds MAX_FAULT_COUNT=2)
 add_model_controls(stream BUGS PASS_VOUCHES_FOR_QUEUE PASS_HIDES_QUEUED_TRIM IGNORE_PASS_VERSION
                    EARLY_PREFIX SEND_BESIDE_PASS SEND_UNCOMMITTED DROP_QUEUE PASS_KEEPS_PREFIX
-                   IGNORE_REVERT SKIP_LOST_BATCH PROMOTE_AS_LISTED)
+                   IGNORE_REVERT SKIP_LOST_BATCH PROMOTE_AS_LISTED PREFIX_TAKES_PASS_VERSION)
 
 add_model_test(rebuild late_servers holds HAS_EARLY_ACCEPT=1)
 add_model_test(rebuild old_disk holds HAS_OLD_DISK=1)
