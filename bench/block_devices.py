@@ -1,6 +1,7 @@
 """Compares ublk with the kernel's NBD client, in alternating runs in one emulated guest.
 
-Emulation slows the agent and the kernel a hundredfold, so only the comparison means anything.
+Emulation slows the agent and the kernel, so only the comparison means anything. There is no job
+with a queue depth of 1, which would measure the delays of QEMU's network.
 """
 
 import argparse
@@ -17,8 +18,7 @@ PROTOCOLS = ("nbd", "ublk")
 VOLUME_SIZE = 32 * MIB
 JOBS = [
     Job(f"{pattern.removeprefix('rand')}-{name}", pattern, request_size, 1, queue_depth)
-    for name, request_size, queue_depth in (("qd1", 4 * KIB, 1), ("qd32", 4 * KIB, 32),
-                                            ("128k-qd8", 128 * KIB, 8))
+    for name, request_size, queue_depth in (("qd32", 4 * KIB, 32), ("128k-qd8", 128 * KIB, 8))
     for pattern in ("randwrite", "randread")]
 
 

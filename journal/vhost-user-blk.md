@@ -40,7 +40,8 @@ then stays unanswered, so nothing that was read from the replacement page is wri
 **Interrupts go through io_uring.** The client shares the eventfd's flags and counter, so it can make a plain `write` block the thread.
 
 **No memory slots.** With them, QEMU 7.2 changes a region in two messages, between which requests have no memory. The price is a limit of 8 regions,
-and that libblkio, which requires the feature, cannot connect.
+and that libblkio, which requires the feature, cannot connect. Memory hot plug does not need them: under a verifying load, QEMU 7.2 and 10.0 each added seven DIMMs,
+refused the eighth with a clear error, and removed one.
 
 **No flush feature.** Every answered write is durable, so the guest treats the disk as write-through and saves those requests.
 
@@ -60,6 +61,15 @@ periodically would bound that too, but a page then faults again, at 1.8 us again
 
 A first test for this passed a lingering TCP socket, whose `close` should block. It passed without the fix too, probably because io_uring's notifications
 end that wait. The unit test now holds the cleanup thread and checks that nothing is released meanwhile.
+
+## Two faults that a tester found
+
+**A crash while the guest is paused.** QEMU 7.2 then reconnects without negotiating again, and waited for good for an acknowledgement that the agent sent only after a negotiation.
+The message's flag alone decides now. I wanted to close such a connection, so that QEMU would negotiate and restore the channel for resizes. But it has also dropped its handlers for the socket,
+so it never restarts the device after that close, or after a later crash, until the guest is paused and resumed. QEMU 10.0 recovers in every case. Only keeping the socket open through a crash could hide this.
+
+**A migration's destination that has missed a resize.** It failed the guest's writes beyond the old size, and at the start of the queues it even announced that size, which shrinks the guest's disk.
+Both now wait for a refresh of the config. Other requests do not, so a migration's pause is no longer.
 
 ## Results
 
@@ -82,8 +92,11 @@ medians and ranges of alternating runs. Both clients verify every block; the NBD
 In an earlier series of three runs at a load average of 90, three write jobs were 6 to 7% slower than through NBD, with overlapping ranges. The agent's
 time for a request was lower in every job of both series.
 
+A third series, of five runs at a load average of 65 to 105, had vhost-user-blk ahead in eight jobs, by 6 to 113%. It was 4% behind in write-qd1 and 2% in write-1m, within ranges of 20 to 50%.
+
 Two tests were checked against a broken agent. Without the recovery of requests in flight, the guest hangs. Without logging a read's pages, the migration test
 at first still passed. It fails since the guest runs with `init_on_alloc=0`, so that it does not dirty those pages itself, and checks data that it has cached.
 
 With libvirt 9.0, a guest ran verifying fio on ext4 through an upgrade and two crashes of the agent, a snapshot, a stall of two minutes, a resize
-and a live migration. It made 40,177 writes without an error, and e2fsck found no damage. That run was by hand; the committed tests use QEMU directly.
+and a live migration. It made 40,177 writes without an error, and e2fsck found no damage. A later run added a crash while the guest was paused, and migrations there and back
+with the manual's `virsh` commands, in 27,385 writes. Those runs were by hand; the committed tests use QEMU directly.

@@ -57,7 +57,7 @@ bool MemoryAccount::can_grant(std::uint64_t size) const {
   const std::uint64_t total_size = used_size_ + size;
   const std::uint64_t pool_size =
       pool_.used_size_ + get_borrowed_size(total_size) - get_borrowed_size(used_size_);
-  return total_size <= kMaxSize &&
+  return total_size <= max_size_ &&
          pool_size <= (used_size_ == 0 ? MemoryPool::kCapacity : MemoryPool::kCapacity / 2);
 }
 

@@ -80,6 +80,8 @@ class MemoryAccount {
   void cancel_wait(const Waiter& waiter);
   // Ignores the limits, for memory that is in use already.
   MemoryReservation grant(std::uint64_t size);
+  // Lowers the limit from kMaxSize.
+  void set_max_size(std::uint64_t size) { max_size_ = size; }
 
   [[nodiscard]] std::uint64_t get_used_size() const { return used_size_; }
 
@@ -103,6 +105,7 @@ class MemoryAccount {
   void set_used_size(std::uint64_t size);
 
   MemoryPool& pool_;
+  std::uint64_t max_size_ = kMaxSize;
   std::uint64_t used_size_ = 0;
   std::list<Wait> waits_;
   bool is_listed_ = false;  // In the pool's waiting_accounts_.

@@ -1,11 +1,16 @@
 #include "ublk/device_server.h"
 
+#include "front_end/request_size.h"
 #include "front_end/resending_connection.h"
 
 namespace bulkhead::ublk {
 namespace {
 
 using Kind = BlockRequest::Kind;
+
+// Writeback frees no page before the agent has allocated its copy. The copies must therefore fit
+// the memory that the kernel keeps free, however much is dirty.
+constexpr std::uint64_t kMaxWriteMemorySize = 4 * (kMaxIoSize + kRequestOverhead);
 
 std::optional<Kind> get_request_kind(const ublksrv_io_desc& request) {
   switch (ublksrv_get_op(&request)) {
@@ -26,6 +31,7 @@ class KernelConnection final : public ResendingConnection, private Device::Handl
   KernelConnection(VolumeServer& server, std::shared_ptr<Device> device)
       : ResendingConnection(server), device_(std::move(device)) {
     device_->set_handler(this);
+    server.get_account(/*is_write=*/true).set_max_size(kMaxWriteMemorySize);
   }
   KernelConnection(const KernelConnection&) = delete;
   KernelConnection& operator=(const KernelConnection&) = delete;

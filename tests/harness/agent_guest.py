@@ -16,6 +16,7 @@ DefaultDependencies=no
 [Service]
 ExecStart=/bin/sh /console
 StandardInput=tty-force
+OOMPolicy=continue
 """
 CONFIG = """name = "agent-1"
 socket_directory = "/run/bulkhead"

@@ -117,6 +117,16 @@ TEST_F(DeviceServerTest, ServesEachOperation) {
   EXPECT_EQ(failed_read.result, -EIO);
 }
 
+TEST_F(DeviceServerTest, CopiesOnlyAFewLargeWritesAtOnceAndLetsAReadPassTheOthers) {
+  start_device();
+  for (int count = 0; count < 10; ++count) send_request(UBLK_IO_OP_WRITE, {0, kMiB});
+  EXPECT_EQ(agent_->volume.pending.size(), 4);
+  send_request(UBLK_IO_OP_READ, {kMiB, 512});
+  EXPECT_EQ(agent_->volume.pending.size(), 5);
+  serve_requests();
+  for (const KernelRequest& request : requests_) EXPECT_EQ(request.result, request.range.length);
+}
+
 TEST_F(DeviceServerTest, CreationWaitsForTheCurrentSize) {
   agent_.emplace(process_, kernel_, kIdentity);
   ASSERT_EQ(agent_->front_end.create_endpoint(), Status());
