@@ -35,6 +35,27 @@ A controller of 0.4.0 drops unknown fields, and would answer `--encrypt` with a 
 A clone or a restore for another tenant is refused. Keeping the source's wrapping key would let one tenant's destroyed key take another's volume,
 and rewrapping would hand over the data key of the source.
 
+## Cost
+
+The target is at most 10% of the rate of small requests, and 20% of that of large ones. All figures are from an optimized build on a machine of 32 cores with a load average of 60 to 135, on tmpfs.
+By itself, with the data in the cache, `BlockCipher` takes 0.44 to 0.47 µs of its thread for 4 KiB and 117 to 130 µs for 1 MiB, in both directions.
+
+Five alternating runs of `bench.front_ends --encryption` had medians of the rate between 0.83 and 1.24 times the plaintext's, which is this machine's noise. So two agents, one with each kind of volume,
+then ran at the same time, nine times for 3 s. The table has medians, and the ratios' ranges.
+
+| Job through NBD | Plaintext, IOPS | Ratio of rates | Agent's µs a request, plaintext and encrypted | Ratio of those |
+|---|---|---|---|---|
+| 4 KiB writes, depth 1 | 1,683 | 1.10 (0.86 to 1.33) | 73 and 73 | 1.09 (0.64 to 1.23) |
+| 4 KiB reads, depth 1 | 3,047 | 1.11 (0.70 to 1.28) | 47 and 51 | 1.01 (0.87 to 1.39) |
+| 4 KiB writes, depth 128 | 10,453 | 0.94 (0.81 to 1.04) | 12.3 and 14.9 | 1.21 (1.04 to 1.29) |
+| 4 KiB reads, depth 128 | 17,807 | 0.95 (0.64 to 1.03) | 8.9 and 10.1 | 1.13 (0.94 to 1.28) |
+| 1 MiB writes, depth 16 | 192 | 1.02 (0.95 to 1.12) | 780 and 971 | 1.14 (1.03 to 1.44) |
+| 1 MiB reads, depth 16 | 535 | 0.85 (0.67 to 1.09) | 529 and 678 | 1.24 (1.05 to 1.49) |
+
+The median rates meet the target. If the agent's thread were the limit, small requests would lose 12 to 17%, which misses it, and large ones 12 to 19%.
+A small request costs 1.2 to 2.6 µs more, and the cipher explains only 0.45. The guess, which was not profiled, is that the second buffer is not in the cache on so busy a machine.
+The next steps are a run on an idle machine, and decrypting a reply in place when nobody else refers to its buffer.
+
 ## What failed
 
 - The agent's public key was first a field of `GET /v1/host`. The manual of 0.4.0 tells orchestrators to send that reply as the body of the attach and the detach call, which refuse
