@@ -1,5 +1,7 @@
 """A volume that has lost both members continues from its standby."""
 
+import pytest
+
 from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
 
 DATA = generate_data(MIB, seed=1)
@@ -23,9 +25,11 @@ def wait_for_consistent_standby(cluster):
     return wait_until(find_standby, "the standby has a consistent prefix", 60)
 
 
-def test_standby_is_exported_and_promoted_when_both_members_are_lost(start_cluster, tmp_path):
+@pytest.mark.parametrize("options", [[], ["--encrypt"]], ids=["plaintext", "encrypted"])
+def test_standby_is_exported_and_promoted_when_both_members_are_lost(
+        start_cluster, tmp_path, options):
     cluster = start_cluster(servers_per_zone=4, server_capacity="32MiB")
-    cluster.create_volume("db", MIB)
+    cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", MIB, *options)
     cluster.cli.run("recovery", "configure", "--zone", "a", "--standby", "off")
     write_range(connect_nbd(cluster.attach_volume("db")), DATA)
     cluster.cli.run("recovery", "configure", "--zone", "a", "--standby", "on")
@@ -44,7 +48,8 @@ def test_standby_is_exported_and_promoted_when_both_members_are_lost(start_clust
     export = cluster.cli.run(
         "volume", "export", volume["id"], "--output", tmp_path / "image",
         "--disk", cluster.get_process(standby).data_directory / "disk",
-        "--epoch", copy["member_epoch"], "--last-sequence", copy["last_sequence"])
+        "--epoch", copy["member_epoch"], "--last-sequence", copy["last_sequence"],
+        "--key-file", cluster.directory / "wrapping.key")
     assert export["may_be_outdated"]
     assert (tmp_path / "image").read_bytes() == DATA
     cluster.start_processes(standby)

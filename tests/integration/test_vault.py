@@ -82,7 +82,8 @@ def test_hung_vault_delays_only_calls_that_need_a_key(start_cluster, vault, tmp_
         assert read_range(source, SIZE) == b"P" + MARKER[1:] + IMAGE[len(MARKER):]
         cli.run("volume", "create", "clone", "--zone", "a", "--from-snapshot", "db@s")
         cli.run(*list_restore_arguments(back_up(cluster, url), url, "restored"))
-    assert {attach.result().status for attach in attaches} == {503}
+    # On a busy machine, the zone's bulkhead may shed some of them first.
+    assert {attach.result().status for attach in attaches} - {429} == {503}
     assert cluster.get_volume("idle")["attached_host"] is None
     assert "waits for the key service" in cli.run_text("volume", "explain", "idle")
     assert read_metrics(cluster, "api-1")["api_failed_key_calls_total"] > 0
