@@ -13,6 +13,8 @@ RELAY_SHARE = 0.0106
 # A server allocates a replica's space in units of this.
 CHUNK_SIZE = 256 * KIB
 BLOCK_SIZE = 4 * KIB
+# A server keeps a standby that nobody continues for this long, and then only as a cache.
+ABANDONED_COPY_SECONDS = 15
 ZONES = ("a", "b", "c")
 
 

@@ -9,7 +9,7 @@ from typing import Any
 from harness.api import ApiLoad
 from scenarios import measures
 from scenarios.operator_api import Listing
-from scenarios.parameters import CHUNK_SIZE, ZONES
+from scenarios.parameters import ABANDONED_COPY_SECONDS, CHUNK_SIZE, ZONES
 from scenarios.resources import set_session_niceness
 from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
 from scenarios.testbed import Testbed, wait_for_api
@@ -17,6 +17,8 @@ from scenarios.testbed import Testbed, wait_for_api
 API_P99_LIMIT_MS = 200
 # What a server did this long ago is in placement's status: a grant's term and a report's interval.
 STATUS_AGE_SECONDS = 2
+# kReclaimInterval in src/recovery/copy_target.cc, and a margin.
+RECLAIM_INTERVAL_SECONDS = 4
 
 
 def start_api_probe(testbed: Testbed, seconds: float = 1e7) -> ApiLoad:
@@ -160,11 +162,16 @@ def check_space(run: Run, max_provisioned_percentage: float) -> None:
 def check_disks(run: Run) -> None:
     """Stops the cluster, and compares the replicas on its disks with each other and the records."""
     testbed = run.testbed
+    has_standbys = wait_for_api(testbed.api.get_recovery_status, "placement answers")[
+        "standby_count"] > 0
     # Standby copies and moves under way are not leaks, and end with these settings. The pause
     # also ends the moves off a server that was slow, which go on for 30 s.
     testbed.update_recovery_settings(
         is_standby_enabled=False, is_rebalancing_enabled=False, is_paused=True)
     wait_for_no_surplus(run)
+    if has_standbys:
+        # No status shows a standby that a move has just left behind, because it reserves nothing.
+        time.sleep(ABANDONED_COPY_SECONDS + RECLAIM_INTERVAL_SECONDS)
     listing = Listing(time.monotonic(), {})
     for zone in ZONES:
         listing.volumes.update(testbed.list_volumes(zone).volumes)

@@ -9,7 +9,8 @@ from harness import KIB, MIB, Process
 from scenarios.faults.base import Scenario, find_maximum
 from scenarios.faults.link_flap import PERIOD_SECONDS
 from scenarios.measures import compute_counter_increase, summarize_stalls
-from scenarios.parameters import CHUNK_SIZE, MEGABYTE, REJOIN_SHARE, Parameters
+from scenarios.parameters import (
+    ABANDONED_COPY_SECONDS, CHUNK_SIZE, MEGABYTE, REJOIN_SHARE, Parameters)
 from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
 from scenarios.testbed import CONTROL_PLANE_ROLES, Testbed, get_names, wait_for_api
 
@@ -23,8 +24,6 @@ SWEEP_SECONDS = 6
 # A standby and a credit each take at least 1 MiB, which would distort the fill of smaller volumes.
 VOLUME_SIZE = 64 * MIB
 SMALL_SERVER_COUNT = 9
-# A returned server keeps a standby that nobody continues for this long, and then only as a cache.
-ABANDONED_COPY_SECONDS = 15
 COPY_FLOOR_PER_OUTAGE = 1.25
 # The streams of the standbys count against the copy limit. They get half of it, ask for half as
 # much again as the tenants write, and take at least 64 KiB/s on each server.
