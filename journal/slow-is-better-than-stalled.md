@@ -56,4 +56,4 @@ One of the next 4,000 seeds showed a volume that was copied from one slow server
 | A complete candidate asks for the next epoch after 15 s | That included the flush of its own completion | The time starts after the flush |
 
 They fix the cases that I traced, and little of the rest. At up to 800 ms, 10 of 114 runs still waited after two minutes before, 11 of 193 after the first change, and 10 of 200 after all three. At up to 400 ms, none of 400 does.
-In those that I looked at, one flush of the target's store took 12 to 25 s, or a copy of 1 MiB hardly advanced, while guests kept that disk busy. The simulated servers' small logs may be the cause. That is not traced.
+In those that I looked at, one flush of the target's store took 12 to 25 s, or a copy of 1 MiB hardly advanced, while guests kept that disk busy. I guessed that the simulated servers' small logs were the cause. [The copy's window was](unused-grants.md) one.

@@ -57,6 +57,14 @@ COMPARISONS = {
         POOLED,
         ["", "--writers 1 --outage 90", "--writers 1 --written 0.5 --outage 30 --warm-up 240"],
         f"standby_count no_target_count {POOLED_FIGURES}"),
+    "domain-targets": Comparison(
+        "--writers 1 --instant-warm-up --warm-up 40 --domains 3 --commit-rate 40000 --outage 300 "
+        "--restoration-time 0",
+        [*(f"domain-loss --written {fraction}" for fraction in (0.5, 0.7, 0.85, 1)),
+         *(f"{scenario} --written 0.5" for scenario in (
+             "domain-loss-with-leaders", "domain-flap", "random-loss", "domain-loss --standby 0",
+             "server-failure --largest-volumes 3", "rack-loss --largest-volumes 3"))],
+        f"{STALLS} unavailable_count forecast_no_target_count peak_budget_use", seed_count=3),
     "segments": Comparison(
         f"{POOLED} --servers 100 --volumes 20000 --rack-size 4 --budget 1 --segment-size 64GiB",
         [f"--large-volume {size} {mode}" for mode in ("--reserved-standby", "--standby 0")

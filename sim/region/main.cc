@@ -47,7 +47,7 @@ int run_program(int argument_count, char** arguments) {
                  "Failure domains; 3 in the domain scenarios")
       ->check(CLI::Range(0, 100));
   app.add_option("--commit-rate", options.zone.commits_per_second,
-                 "Of the controller, per second; 0 is no limit; 18000 in the domain scenarios")
+                 "Of the controller, per second; 0 is no limit; 40000 in the domain scenarios")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--written", options.written_fraction, "Fraction of each volume")->check(fraction);
   const CLI::AsSizeValue size(false);
@@ -105,8 +105,8 @@ int run_program(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
   if (options.name.starts_with("domain-") || options.name == "random-loss") {
     if (app.count("--domains") == 0) options.zone.domain_count = 3;
-    // The real controller committed 33,139 failovers in 1.8 s (journal/failure-domains.md).
-    if (app.count("--commit-rate") == 0) options.zone.commits_per_second = 18'000;
+    // The real controller and placement commit about this many (journal/cutover-rate.md).
+    if (app.count("--commit-rate") == 0) options.zone.commits_per_second = 40'000;
   }
 
   const Result<ScenarioResult> result = run_scenario(options);
