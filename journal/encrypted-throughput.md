@@ -1,0 +1,64 @@
+# Speed of encrypted connections
+
+## Problem
+
+Connections between machines are encrypted by default, and 1 MiB requests then ran at a third of their
+plaintext rate. In a profile of such writes, OpenSSL's libcrypto had 27% of the samples of the agent and
+both servers. Debian 12's OpenSSL 3.0 does AES-GCM at 3.1 to 3.7 GB/s on a processor with AVX-512 and VAES,
+where a current OpenSSL and Debian's ipsec-mb 1.3 do 12.
+
+## The cipher
+
+| Option | Result |
+|---|---|
+| A newer OpenSSL | Debian 12 has none, and a private copy would miss its security updates |
+| Records of our own, without OpenSSL's copies | 1.04 to 1.07 times in a prototype, and nothing on top of a fast cipher |
+| Kernel TLS | The test kernel lacks it |
+| **A provider that passes AES-128-GCM to ipsec-mb** | The libraries' share of the profile falls from 27% to 11%. The wire format is unchanged |
+
+The provider is loaded only with OpenSSL 3.0 and those instructions. Elsewhere, and in a build without the
+library, the property query is null and nothing else differs.
+
+- **TLS 1.2** makes the cipher build the record's nonce and length. Writing that would be a record layer, and
+  refusing AES-128 in TLS 1.2 could lock out a client of the API. Such a context is passed to OpenSSL's cipher.
+- **The default library context** holds the provider, because a private one would ignore the system's
+  configuration. A program that links the client library must not get our cipher by accident. OpenSSL 3.0 answers
+  a fetch without a query with the first registered implementation, so its own is fetched first, and a test checks that.
+- **The library's job manager** is its documented way to select code. Its initialization and self-test left 3.3 MiB
+  of the library resident in each process. Calling the exported VAES functions directly leaves 0.7 MiB.
+
+## System calls and buffers
+
+The figures are from fio through NBD, with four servers on tmpfs, `encryption = "always"` and no standbys, on
+an otherwise idle machine. They are the medians and ranges of three alternating runs, in MiB/s of 1 MiB requests
+at depth 16.
+
+| Change, by itself | Write | Read | Decision |
+|---|---|---|---|
+| None | 523 (502-525) | 875 (736-883) | |
+| Receive 256 KiB of ciphertext at a time within a large frame | 688 (679-689) | 1,044 (985-1,069) | **Kept** |
+| Encrypt 512 instead of 256 KiB ahead of the socket | 583 (553-590) | 978 (918-978) | Not yet: it doubles the memory and the turn of a busy connection |
+| Reno instead of the host's BBR | 645 (606-658) | 1,098 (1,006-1,116) | No: loopback has no loss or queue, so it cannot choose for a network |
+| No kernel thread for large sends | 407 (371-545) | 807 (622-907) | No |
+| A send buffer of 4 MiB on Unix sockets | 509 (421-570) | 848 (840-947) | No |
+| ... in plaintext, against 1,431 (1,412-1,824) and 1,952 (1,901-2,071) | 1,267 (1,191-1,375) | 2,263 (2,210-2,276) | No: writes lost what reads gained |
+| An unsent limit of 4 MiB from the start | 531 (518-556) | 879 (877-977) | No |
+| OpenSSL keeps its record buffers | 495 (461-523) | 910 (782-923) | No |
+
+io-performance.md had found no gain from receives of 256 KiB. This series did, and the difference is not explained.
+Turning the provider off changed nothing in this series: 537 (508-556) and 847 (836-859), with the same processor
+time. The series did not record whether its machine had AVX-512. On a loaded machine that has it, the provider cut
+the processor time of a MiB from 5.9 to 4.7-5.3 ms for writes, and from 3.3 to 2.8-2.9 ms for reads (two runs).
+
+## Depth 1
+
+A profile of 4 KiB writes with polling off has no hot spot in this layer. TLS takes 12% of the samples, of which
+the cipher has 2, and context switches and wakeups take 23%. Nothing was changed: the latency is in the number of
+hops, which the replication protocol decides.
+
+## Polling on pinned processors
+
+The test for idle processors compared the machine's runnable threads with the size of the affinity mask, so a
+pinned daemon on a busy machine never polled. Linux has no runnable count for a set of processors. `/proc/stat` has
+each processor's idle time, but in ticks of 10 ms, and it is slower to read. So a loop reads it only when it is pinned
+and the runnable count is inconclusive, at most five times a second. A loop on a single processor still never polls.
