@@ -63,7 +63,6 @@ Neither layout wins on both disks, so the store measures.
 - **A block that was written recently goes to a run anyway.** A filter of hashed tags replaces the test for an entry in the overlay, which nearly half of uniform
   writes pass in a long cycle. The first version remembered one block of each write, so 22% of uniform 16 KiB writes passed for recent.
 - **A burst is absorbed once, until the overlay is half full,** and again only after a quiet period. Otherwise merges would make room again and again, at the worst density.
-  Absorbing until merging starts doubled the p99 of the first seconds on a full store, from 16 to 32 ms.
 - **A summary weighs a row's further blocks at an eighth,** as its size does. Before, writes in place and direct writes made the store merge other volumes' runs.
 
 ## Counts
@@ -102,11 +101,34 @@ an earlier estimate, and split the requests of every checkpoint that was not beh
 That estimate, the larger of two means over a median, stayed above 10 and kept 16 KiB in runs. Afterwards it was lowered by about a third, only checkpoints beside
 shallow queues were split, and direct writes began to count as lag.
 
+The second series, with jobs of 1.7 s on another machine, has the final code. A job that ran two or three times gives its last figure.
+
+| Second series, kIOPS | 0.4.0 | Now | Ratio |
+|---|---|---|---|
+| 67%, 4 KiB uniform | 106 (102-112) | 135 (99-148) | 1.27 |
+| ... Zipf | 151 (113-183) | 183 (146-186) | 1.22 |
+| ... 16 KiB | 28.6 (24.8-32.3) | 37.6 (**13.9**-50.5) | 1.31 |
+| ... 1 MiB, MiB/s | 2,242 (1,434-2,560) | 2,036 (1,796-2,326) | 0.91 |
+| 92%, uniform | 84 (63-90) | 91 (69-96) | 1.09 |
+| ... Zipf | 154 (152-158) | 147 (136-148) | **0.95** |
+| 100%, uniform | 78 (73-101) | 84 (77-86) | 1.07 |
+| ... p99, ms, in the first job; in the second | 12.6; 14.7 | **22.9**; **18.4** | |
+| ... Zipf | 153 (138-154) | 160 (128-168) | 1.05 |
+| ... 1 MiB, MiB/s | 2,970 (2,894-3,548) | 2,759 (2,447-3,140) | 0.93 |
+
+- **No gain has disjoint ranges.** The counts explain about 5% for uniform 4 KiB writes at 67%, so the rest of that ratio is probably noise.
+- The estimate still lies near the threshold when four stores share the disk. The 16 KiB job wrote 9.9 to 11.8 blocks, against 13.2 before and 8.2 in place, so only some stores
+  had switched. Its rate followed that count, except in the worst run, whose p99 of 124 ms suggests throttling.
+- A full store uses runs during the 2 s before its first estimate, which is wrong for this disk and lengthens its tail. The guess that absorbing bursts caused this was wrong.
+- 1 MiB writes were 7 to 9% slower in all four comparisons. They follow small writes, whose overlay holds half of the spare extents until it is merged.
+- Neither series went through NBD, and neither shows the throttled state with the final code.
+
 ## Yielding to single writes
 
-A tenant's write waits behind the checkpoint's request in flight. Requests of 64 KiB instead of 256 halve the p99 on a simulated disk that serves one request at a time
-(473 to 235 us, at a median of 140). In the first series, the p99 at depth 1 beside merges was 546 and 526 us in the two quiet runs, against 618 and 878, and 420 to 540 without
-an overlay. So 0.4.0 was already within twice its quiet p99: the 43 ms that prompted this came from standbys. An idle store's drain takes about twice as long in small
+A tenant's write waits behind the checkpoint's request in flight. Requests of 64 KiB instead of 256 lower the p99 on a simulated disk that serves one request at a time
+(from 473 us to between 235 and 294, at a median of 140). In the first series, the p99 at depth 1 beside merges was 546 and 526 us in the two quiet runs, against 618 and 878, and 420 to 540 without
+an overlay. The second series showed no gain: 380 us (331-452) against 338 (325-5,487), and about 310 without an overlay. The median was 7 to 27% higher
+in the two series, but in the second it was also 16% higher without an overlay. So 0.4.0 was usually within twice its quiet p99 already: the 43 ms that prompted this came from standbys. An idle store's drain takes about twice as long in small
 requests, so its pauses were halved.
 
 The kernel's idle I/O priority was not tried: NVMe drives have no scheduler by default, and a checkpoint that starves blocks the log.

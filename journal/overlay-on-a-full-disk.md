@@ -25,8 +25,8 @@ share and less slack make the overlay 13% larger, which saves 0.25 written and 0
 ## What failed
 
 - With the share, sequential writes to a full store were written 1.26 times, because their summaries took the spare extents. An empty overlay now takes none for whole chunks.
-  After small writes, 1 MiB writes on a full store of 1 GiB were still 9% slower until the overlay was merged.
+  After small writes, 1 MiB writes on a full store of 1 GiB were still 9% slower while the overlay was being merged.
 - **The first merge cycle never finished in time, also in 0.4.0.** No summary is freed until all of its pages are merged, and at first all pages need the oldest one. Merging
   began at 74% of the limit of entries and reached about half of the pages. One checkpoint then merged the rest: on a store of 512 GiB on a busy machine, a flush took 14.7 s,
   a turn 150 ms, and memory tripled. Earlier measurements stopped at 3.7 million writes, just before that. The planner now also divides the pages that need the oldest summaries
-  by the room that is left.
+  by the room that is left. In 5 million writes to 256 GiB, on a busier machine, the longest flush then took 0.2 s.

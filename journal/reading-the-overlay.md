@@ -20,5 +20,6 @@ After small writes, 1 MiB reads ran at a third of Ceph's rate, and at half of a 
 
 ## Result
 
-Four stores of 1 GiB read 1,509 MiB/s (1,376-1,602) against 1,260 (1,173-1,282), in three alternating runs. **The target of twice is missed.** The disk reads 2,700 MiB/s, and
+Four stores of 1 GiB read 1,509 MiB/s (1,376-1,602) against 1,260 (1,173-1,282), in three alternating runs. On a faster machine, with
+62 requests before and 12 after, they read 2,167 (2,017-2,258) against 1,974 (1,053-2,000). **The target of twice is missed.** The first disk reads about 2,700 MiB/s, and
 the dead blocks in the extents make 1.4 bytes of each, so this layout cannot exceed 1,900. The wrong guess was that requests were nearly all of the cost; they were 60%.
