@@ -87,6 +87,22 @@ TEST_F(Level3CreditTest, MembersReserveTheirSizeUntilTheLevelRises) {
   EXPECT_EQ(get_store(1).get_committed_bytes(), 6 * kMiB);
 }
 
+TEST_F(Level3CreditTest, PinCreditsReplaceTheGrantWithinAPairing) {
+  write_chunks(0, 40, 'a');
+  config.add_operations()->mutable_snapshot()->set_snapshot_id(1);
+  publish_config({0, 1});
+  ASSERT_TRUE(world.run_until([&] { return !get_store(1).list_snapshots(kVolumeId).empty(); }, 5s));
+  write_chunks(0, 10, 'b');
+  EXPECT_EQ(find_replica(1)->get_record().pin_credit_count(), 0);
+  const std::uint64_t pairing_id = find_replica(1)->get_pairing_id();
+  set_feature_level(FeatureLevel::kLevel4);
+  write_chunks(10, 30, 'b');
+  EXPECT_GT(find_replica(1)->get_record().pin_credit_count(), 0);
+  EXPECT_EQ(find_replica(1)->get_pairing_id(), pairing_id);
+  world.run_for(4s);
+  EXPECT_EQ(get_store(1).get_set_aside_bytes() + get_store(1).get_pin_credit(), 0);
+}
+
 TEST_F(CreditTest, CreditIsFetchedAheadAndReturnsToTheFloor) {
   EXPECT_EQ(get_credit(1), kMiB);
   write_chunks(0, 100, 'a');
