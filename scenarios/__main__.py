@@ -27,6 +27,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--iops", type=int, help="replaces the size's tenant load")
     parser.add_argument("--written", type=float, dest="written_fraction", metavar="FRACTION",
                         help="of each volume, in domain-loss (default: 0.5)")
+    parser.add_argument("--fit-streams", action="store_true", default=None, dest="fits_streams",
+                        help="in domain-loss, a shorter outage and a lower load, at which the "
+                             "copy limit can keep the standbys current")
     parser.add_argument("--variant", help="; ".join(
         f"{name} {variant}: {description}" for name, scenario in SCENARIOS.items()
         for variant, description in scenario.variants.items()))
@@ -46,6 +49,8 @@ def parse_arguments() -> argparse.Namespace:
     if arguments.written_fraction is not None and (
             arguments.name != "domain-loss" or not 0 < arguments.written_fraction <= 1):
         parser.error("--written applies only to domain-loss, and is above 0 and at most 1")
+    if arguments.fits_streams and arguments.name != "domain-loss":
+        parser.error("--fit-streams applies only to domain-loss")
     if os.geteuid() != 0:
         parser.error("network namespaces and nftables need root; run the command with sudo")
     return arguments
@@ -58,7 +63,8 @@ def main() -> int:
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)
 
-    overrides = {name: value for name in ("iops", "time_scale", "written_fraction", "variant")
+    overrides = {name: value
+                 for name in ("iops", "time_scale", "written_fraction", "variant", "fits_streams")
                  if (value := getattr(arguments, name)) is not None}
     # A scenario may derive other parameters from the overrides, but does not replace them.
     parameters = replace(SCENARIOS[arguments.name].adjust_parameters(

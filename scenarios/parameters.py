@@ -56,6 +56,9 @@ class Parameters:
     written_fraction: float | None = None
     # Beyond its fill, each volume of zone a gets one block in every chunk up to this offset.
     sparse_fill_size: int = 0
+    # Whether domain-loss shortens its outage and lowers its load, until the copy limit that it
+    # needs can also keep the standbys current.
+    fits_streams: bool = False
     # One of the scenario's `variants`.
     variant: str | None = None
     log_size_limit: int = 48 * MIB

@@ -45,8 +45,10 @@ def compute_lost_bytes(parameters: Parameters) -> float:
 
 
 def compute_outage_seconds(parameters: Parameters) -> float:
-    """A longer outage would need a copy limit that cannot keep the standbys current."""
-    return min(OUTAGE_SECONDS * parameters.time_scale,
+    seconds = OUTAGE_SECONDS * parameters.time_scale
+    if not parameters.fits_streams:
+        return seconds
+    return min(seconds,
                compute_lost_bytes(parameters) / COPY_FLOOR_PER_OUTAGE
                / (parameters.server_counts[0] * MIN_COPY_RATE_PER_SERVER))
 
@@ -88,7 +90,8 @@ class DomainLoss(Scenario):
         copy_fraction = copy_rate / (server_count * bandwidth)
         return replace(
             parameters, domain_count=0 if parameters.variant == "no-domains" else DOMAIN_COUNT,
-            iops=min(parameters.iops, round(copy_rate / COPY_RATE_PER_IOPS)),
+            iops=(min(parameters.iops, round(copy_rate / COPY_RATE_PER_IOPS))
+                  if parameters.fits_streams else parameters.iops),
             volume_size=VOLUME_SIZE, large_volume_sizes=(),
             server_capacity=slot_count * VOLUME_SIZE,
             writer_fraction=1, writes_at_mark=True, server_bandwidth=bandwidth,
