@@ -46,9 +46,35 @@ at depth 16.
 | OpenSSL keeps its record buffers | 495 (461-523) | 910 (782-923) | No |
 
 io-performance.md had found no gain from receives of 256 KiB. This series did, and the difference is not explained.
-Turning the provider off changed nothing in this series: 537 (508-556) and 847 (836-859), with the same processor
-time. The series did not record whether its machine had AVX-512. On a loaded machine that has it, the provider cut
-the processor time of a MiB from 5.9 to 4.7-5.3 ms for writes, and from 3.3 to 2.8-2.9 ms for reads (two runs).
+On top of the larger receives, in a second series, 512 KiB for both sizes gave 642 (622-645) and 1,074 (983-1,076)
+against 619 (616-634) and 965 (860-1,001). Without the kernel thread as well, it gave 675 (594-680) and 1,117
+(1,040-1,131), with 16% and 21% less processor time. That combination is the next one to try, beside a small neighbor.
+
+Turning the provider off changed nothing in either series, and the first guess was a fault of the build. The second
+series printed the processor's flags: it has VAES but no AVX-512, so the provider was never loaded. ipsec-mb 1.3 has
+no AES-GCM for VAES alone. **The provider's gain in throughput is therefore unmeasured.** On a loaded machine with
+AVX-512, it cut the processor time of a MiB from 5.9 to 4.7-5.3 ms for writes, and from 3.3 to 2.8-2.9 ms for reads (two runs).
+
+## Against 0.4.0
+
+This is the second series, without the provider, with runs of 1.2 s on volumes of 128 MiB. "Now" includes every change
+since 0.4.0 up to the larger receives, among them the standbys' write streams.
+
+| Job | 0.4.0 | Now |
+|---|---|---|
+| 1 MiB write, no standby, MiB/s | 503 (462-525) | 619 (616-634) |
+| 1 MiB read, no standby | 856 (645-903) | 965 (860-1,001) |
+| 1 MiB write, standbys | 447 (404-552) | 552 (532-620) |
+| 1 MiB read, standbys | 842 (665-914) | 1,013 (925-1,015) |
+| 4 KiB write, 8 x 32, standbys, kIOPS | 95 (79-98) | **68 (61-74)** |
+| 16 KiB write, 8 x 32, standbys | 39 (35-39) | **28 (26-30)** |
+| 4 KiB read, 8 x 32, standbys | 210 (197-218) | 205 (193-213) |
+| Depth-1 write; read, standbys, us | 256 (242-294); 158 (153-179) | 273 (250-304); 172 (162-186) |
+| ... polling off, no standby | 546 (521-613); 330 (330-377) | 616 (606-651); 359 (353-367) |
+| ... pinned to 8 idle processors beside 20 busy ones | 554 (544-645); 367 (359-491) | 286 (273-340); 191 (190-202) |
+
+The aim for 1 MiB requests was 2.5 and 2.2 times, and this processor gives 1.2. The cause of the slower deep writes
+was not isolated. The likely one is that every write now also goes to the standby at once.
 
 ## Depth 1
 
