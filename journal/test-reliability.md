@@ -62,8 +62,9 @@ One CI run failed P5 in three scenarios that ran at the same time. The other sce
 | The hypervisor steals 30 to 57% | 8 to 31; 57 to 139, and once 229 |
 
 The first guess was the disk, but these clusters are on a tmpfs. Two causes remain, and neither is proven. Stolen time slows every hop of a call, so six scenarios now run at once instead of eight.
-One suspension of the machine for 0.6 s would fail exactly the scenarios that are measuring, because nine late calls are 1% of such a run. The probe now omits time in which it ran on none
-of its processors for 150 ms. Omitting the suspensions of any one processor was rejected: it would excuse most of a run under heavy stealing. So was repeating a failed run.
+One suspension of the machine for 0.6 s would fail exactly the scenarios that are measuring, because nine late calls are 1% of such a run. For an hour the probe omitted time in which it ran on none
+of its processors for 150 ms. That was withdrawn: a second reader found it less strict, and real-time threads on all 32 processors saw no such suspension in that hour, only 148 ms on one of them.
+The hypervisor did steal 60 to 70% for a quarter of an hour, so stolen time is the likelier cause. Repeating a failed run was rejected too.
 
 ## Random sequences
 

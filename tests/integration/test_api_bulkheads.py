@@ -1,7 +1,4 @@
-import math
-import os
 import resource
-import signal
 import socket
 import time
 from collections.abc import Callable
@@ -50,23 +47,6 @@ def test_hung_zone_is_rejected_and_named_while_others_work(
     cluster.resume_processes(*controllers)
     wait_until(lambda: api.send("POST", "/v1/zones/a/volumes", body, key).status == 201,
                "the circuit closes")
-
-
-@pytest.mark.parametrize("paused", ["api", "probe"])
-def test_latency_probe_omits_only_its_own_suspension(cluster: Cluster, paused: str) -> None:
-    with ApiLoad(cluster.config_path, "rate", "--zones", "a", "--rate", 5, "--seconds", 600,
-                 "--connections", 4) as probe:
-        wait_until(lambda: '"status":201' in cluster.read_logs()["api-1"], "the calls have begun")
-        pids = ([probe.process.pid] if paused == "probe"
-                else [process.pid for process in cluster.list_processes("api")])
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        time.sleep(8)
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
-        result = probe.stop()
-    assert (result["suspended_seconds"] > 7) == (paused == "probe")
-    assert ((result["max_ms"] or math.inf) > 7000) == (paused == "api"), result
 
 
 def test_silent_connections_do_not_use_up_the_listener(

@@ -1,7 +1,6 @@
 #include <array>
 #include <deque>
 
-#include "suspension_monitor.h"
 #include "workloads.h"
 
 namespace bulkhead::api_load {
@@ -39,7 +38,6 @@ class OpenLoop {
     result["calls_per_second"] = options_.calls_per_second;
     result["start_unix_seconds"] = to_seconds(started_at.time_since_epoch());
     result["abandoned_volume_count"] = abandoned_count;
-    result["suspended_seconds"] = to_seconds(suspensions_.measure_suspension(start_time_));
     result["operations"] = operations;
     result["timeline"] = Json::array();
     for (const auto& [second, statistics] : statistics_by_second_) {
@@ -112,8 +110,7 @@ class OpenLoop {
   }
 
   void record_call(std::size_t step, Time scheduled_at, const Result<HttpResponse>& response) {
-    const Duration suspension = suspensions_.measure_suspension(scheduled_at);
-    const Duration latency = loop_.get_time() - scheduled_at - suspension;
+    const Duration latency = loop_.get_time() - scheduled_at;
     statistics_by_step_[step].record_call(response, latency);
     statistics_by_second_[to_milliseconds(scheduled_at - start_time_) / 1000].record_call(response,
                                                                                           latency);
@@ -146,7 +143,6 @@ class OpenLoop {
   const std::string run_id_ = generate_run_id();
   std::vector<std::unique_ptr<HttpClient>> clients_;
   Timer timer_;
-  SuspensionMonitor suspensions_;
   Time start_time_;
   std::uint64_t sent_count_ = 0;
   std::uint64_t volume_count_ = 0;

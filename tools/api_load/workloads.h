@@ -15,8 +15,7 @@ struct OpenLoopOptions {
   std::size_t connection_count = 256;
 };
 // Takes volumes through create, attach, show, detach and delete. Calls are sent on a fixed
-// schedule whatever the replies do, and latency counts from the scheduled time, less any time for
-// which this process was suspended on all of its processors.
+// schedule whatever the replies do, and latency counts from the scheduled time.
 Result<Json> run_open_loop(const Target& target, const OpenLoopOptions& options);
 
 struct RetryStormOptions {
