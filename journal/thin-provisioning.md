@@ -60,3 +60,8 @@ A former member that was released keeps no provisioned share on its disk. New vo
 5. `PurgeSelector` keeps only `release_bytes`. A placement of 0.4.0 ignores all this, so below level 4 a create that needs a purge would be refused, unless the old code stays for one release.
 
 Many of the tests in `test_purges.py` and `test_snapshot_purges.py` assert that the purge is minimal across the zone, which no longer holds, and need new expectations.
+
+## The last copy counted as a cache
+
+A standby whose source is gone becomes a cached copy. Only that of a degraded volume then kept a standby's rank, so another volume's stream could evict the only copy of an unavailable volume on a full disk.
+A reviewer found this by reading, and `CachedCopyOfAnUnavailableVolumeYieldsToNoStandby` shows it. Only a healthy volume's copy now ranks as a cache.

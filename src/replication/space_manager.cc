@@ -341,7 +341,7 @@ std::optional<SpaceManager::EvictionRank> SpaceManager::rank_victim(const Replic
   if (!is_promoted && replica.is_evictable_standby()) kind = Eviction::kStandbys;
   const VolumeHealth health = get_volume_health(replica.get_id());
   if (!is_promoted && replica.is_cached())
-    kind = health == VolumeHealth::kDegraded ? Eviction::kStandbys : Eviction::kCaches;
+    kind = health == VolumeHealth::kHealthy ? Eviction::kCaches : Eviction::kStandbys;
   return EvictionRank(health, kind);
 }
 

@@ -150,6 +150,23 @@ TEST_F(StandbySpaceTest, CopyOfAnUnavailableVolumeIsEvictedOnlyIfThatMakesRoom) 
   EXPECT_EQ(find_replica(2), nullptr);
 }
 
+TEST_F(StandbySpaceTest, CachedCopyOfAnUnavailableVolumeYieldsToNoStandby) {
+  complete_standby();
+  servers[0].grants.clear_copies();
+  ASSERT_TRUE(world.run_until([&] { return find_replica(2)->is_cached(); }, 60s));
+  add_other_member();
+  for (std::uint64_t offset = 0; get_store().get_unused_bytes() >= 2 * kChunkSize;
+       offset += kChunkSize) {
+    get_store().write(kOtherId, offset, Buffer::copy_from(std::string(kBlockSize, 'b')), {});
+  }
+  SpaceManager& space = get_replicas().get_space();
+  space.set_volume_health(kVolumeId, SpaceManager::VolumeHealth::kUnavailable);
+  EXPECT_FALSE(space.make_room_for_standby());
+  ASSERT_NE(find_replica(2), nullptr);
+  space.set_volume_health(kVolumeId, SpaceManager::VolumeHealth::kHealthy);
+  EXPECT_TRUE(space.make_room_for_standby());
+}
+
 TEST_F(StandbySpaceTest, TargetWithoutRoomForTheChunksThatACloneSharesReportsThatItIsFull) {
   config.mutable_placement_rules()->set_standby(pb::PlacementRules::RESERVED);
   commit_epoch(0, 1, {0, 1});
