@@ -18,7 +18,10 @@ queues writes beside the last pass. That pass reads content that is newer than t
 |---|---|
 | The last pass raises the watermark only to the start of the queue | The watermark covers writes that were never sent |
 | That pass sends a freed chunk with the last sequence number as its version | A queued trim that is never committed leaves a chunk that looks clean |
-| A batch installs no version below the last one that a pass may have installed | An old write hides a newer, uncommitted one in the same chunk |
+| The stream waits until the writes beside the pass are committed, and omits the blocks that they replace among themselves | An old write replaces the later content that the pass has sent |
+
+The third rule came from the simulator. The first version replayed every queued write, so a block of the standby went back in time for a moment. In one of 8,000 seeds, both members lost that block just then, and a read failed.
+Batches also keep the highest version that the pass may have installed. The model needed that only before they waited for the commits.
 
 **A wrong guess:** that a stream could simply return to passes when the pair breaks. The pass then sent the one uncommitted write, which ended the consistent prefix, and no stream could begin again without
 the peer. Losing the members a few milliseconds apart thus left a standby that could not be promoted. Passes now wait while the pair is broken. A re-mirror still ends the prefix, from its first piece to its cutover.
@@ -42,6 +45,12 @@ The price of sharing is that a target's link is limited only on average, since a
 A pass now slows down when the mean latency of its shard's tenants exceeds 1.25 times a base, which is measured while the passes are at their minimum.
 The first version took every sample at the minimum as the base, and grew by a quarter every 0.1 s. In the unit test's model of a disk, the latency then averaged 2.75 times the base. With a base only from the second quiet sample on,
 and slow growth near the last harmful rate, it stays below 1.25. These two changes were not measured apart. A server does not see the tenants of another one, so servers that share a disk are protected only in part.
+
+## Measurements
+
+[The manual](../docs/write-stall.md#what-standbys-cost) has the table. Saturating 4 KiB writes keep 0.74 of their rate. While the streams last, the standbys are current when the burst ends, and a database after it loses nothing measurable.
+The target of twice the p99 is missed whenever a stream has overflowed, because the passes that follow triple it. That happened in one of three runs on the disk, and in both completed runs in memory, where the writes
+need about 400 MB/s and half of the budget is 500 MB/s. Grants are rounded up to a power of two, which probably wastes the difference; that was not traced.
 
 ## A standby for every volume
 

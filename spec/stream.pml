@@ -2,13 +2,14 @@
  * that are late or lost, a crash of the standby, and a cutover from either member.
  * Properties: a standby with a consistent prefix equals the volume at that write, and the standby
  * equals the survivor once that has sent what either lists after the watermark. A promoted standby
- * is the volume at its last sequence number, and has no higher version.
+ * is the volume at its last sequence number, and has no higher version. No batch replaces a block
+ * with an older write.
  * From `copy` it takes the passes' pieces. The volume has one chunk of two blocks, and the value 0
  * is a trim. A chunk of zeros shows no version to a pass. Each message is one step of the standby's
  * log, so a crash loses a suffix of the messages, as a broken connection does. */
 #define PASS_VOUCHES_FOR_QUEUE 1 /* A pass raises the watermark past queued writes. */
 #define PASS_HIDES_QUEUED_TRIM 2 /* A pass sends a freed chunk with the version of its dirty blocks. */
-#define IGNORE_PASS_VERSION 3    /* A batch lowers the version that a pass has installed. */
+#define OMIT_BEFORE_COMMIT 3     /* A queued write yields to a later one that is not committed. */
 #define EARLY_PREFIX 4           /* The prefix does not wait until the stream has passed it. */
 #define SEND_BESIDE_PASS 5
 #define SEND_UNCOMMITTED 6
@@ -17,7 +18,7 @@
 #define IGNORE_REVERT 9
 #define SKIP_LOST_BATCH 10
 #define PROMOTE_AS_LISTED 11     /* A promotion trusts the prefix that the operator has seen. */
-#define PREFIX_TAKES_PASS_VERSION 12 /* A later stream gives a prefix versions beyond its writes. */
+#define REPLAY_OLD_BLOCKS 12     /* A queued write replaces the later content that a pass has sent. */
 #ifndef BUG
 #define BUG 0
 #endif
@@ -101,28 +102,30 @@ init {
        dirty_mask = 0; dirty_version = 0; clear_scratch() }
   :: atomic { state == QUEUING && (dirty_mask == 0 || BUG == SEND_BESIDE_PASS) ->
        state = SENDING; pass_version = last }
-  :: atomic { state == SENDING && sent < (BUG == SEND_UNCOMMITTED -> last : committed) && nfull(link) ->
-       sent++;
-       link ! masks[sent], first[sent], second[sent],
-              (BUG == IGNORE_PASS_VERSION -> sent : MAX(sent, pass_version)), sent,
-              (sent >= pass_version || BUG == EARLY_PREFIX -> LATE_BATCH : BATCH) }
+  :: atomic { state == SENDING && sent < (BUG == SEND_UNCOMMITTED -> last : committed) && nfull(link) &&
+              (committed >= pass_version || BUG == OMIT_BEFORE_COMMIT) ->
+       sent++; mask = masks[sent]; sequence = sent;
+       do
+       :: sequence < pass_version && BUG != REPLAY_OLD_BLOCKS -> sequence++; mask = mask & ~masks[sequence]
+       :: else -> break
+       od;
+       link ! mask, first[sent], second[sent],
+              MAX(sent, pass_version), sent,
+              (sent >= pass_version || BUG == EARLY_PREFIX -> LATE_BATCH : BATCH);
+       clear_scratch() }
   /* An overflow or an unpairing. */
   :: atomic { state != STOPPED && fault_count < MAX_FAULT_COUNT -> fault_count++; stop_stream() }
 
   :: atomic { nempty(link) ->
        link ? mask, left, right, sequence, progress, kind;
+       assert(kind == PIECE || !(mask & 1) || left == 0 || blocks[0] == 9 || left >= blocks[0]);
        if :: mask & 1 -> blocks[0] = left :: else fi;
        if :: mask & 2 -> blocks[1] = right :: else fi;
        changed_mask = (version > watermark -> changed_mask : 0) | mask;
+       version = sequence; watermark = MAX(watermark, progress);
        if
-       :: kind != PIECE && prefix != NONE && BUG != PREFIX_TAKES_PASS_VERSION ->
-          version = MAX(version, progress)
-       :: else -> version = sequence
-       fi;
-       watermark = MAX(watermark, progress);
-       if
-       :: kind == LATE_BATCH || (kind == BATCH && prefix != NONE) -> prefix = progress
-       :: kind == PIECE && BUG != PASS_KEEPS_PREFIX -> prefix = NONE
+       :: kind == LATE_BATCH -> prefix = progress
+       :: kind == BATCH || (kind == PIECE && BUG != PASS_KEEPS_PREFIX) -> prefix = NONE
        :: else
        fi;
        was_listed = was_listed || prefix != NONE;

@@ -27,10 +27,10 @@ bool CopyTarget::install_batch(Replica& replica, CopyInbox::Entry& entry) {
   if (!is_valid_batch(replica, batch, entry.payload.size())) return false;
   const std::uint64_t last_sequence =
       batch.writes().empty() ? 0 : batch.writes().rbegin()->sequence();
-  // No pass has changed a prefix, and its promotion needs every version to be within it.
-  const std::uint64_t min_version = replica.get_consistent_prefix()
-                                        ? replica.get_consistent_prefix()->max_sequence()
-                                        : batch.pass_version();
+  // Those writes are incomplete, and have a later one's version.
+  if (last_sequence != 0 && batch.writes(0).sequence() <= batch.pass_version() &&
+      replica.get_consistent_prefix())
+    replicas_.set_consistent_prefix(replica, std::nullopt);
   if (std::optional<pb::ConsistentPrefix> prefix = replica.get_consistent_prefix();
       prefix && last_sequence > prefix->max_sequence()) {
     // A crash may keep some of the writes without the record that follows them.
@@ -43,7 +43,7 @@ bool CopyTarget::install_batch(Replica& replica, CopyInbox::Entry& entry) {
   Buffer payload = entry.payload;
   for (const pb::StreamedWrite& write : batch.writes()) {
     const ByteRange range{write.offset(), write.length()};
-    const Sequence version(std::max(write.sequence(), min_version));
+    const Sequence version(std::max(write.sequence(), batch.pass_version()));
     if (write.is_trim()) {
       if (!install_trim(replica, range, version)) return false;
       continue;

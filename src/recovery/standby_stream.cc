@@ -100,6 +100,42 @@ StandbyStream::Entry StandbyStream::pop_entry(std::uint64_t size_limit) {
   return entry;
 }
 
+// The last pass may have sent the later content, which may be the last intact copy by now.
+void StandbyStream::remove_superseded_blocks() {
+  absl::btree_map<std::uint64_t, std::uint64_t> later_ends;  // Disjoint ranges, by their offset.
+  std::deque<Entry> kept;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    if (entry->sequence > pass_version_) {
+      kept.push_front(*entry);
+      continue;
+    }
+    const auto keep_part = [&](std::uint64_t start, std::uint64_t end) {
+      if (start >= end) return;
+      Entry& part = kept.emplace_front(*entry);
+      part.range = {start, end - start};
+      if (!part.data.empty() && part.range.length < part.data.size())
+        part.data = Buffer::copy_from(
+            part.data.as_span().subspan(start - entry->range.offset, end - start));
+    };
+    std::uint64_t start = entry->range.offset;
+    std::uint64_t merged_start = start;
+    auto later = later_ends.upper_bound(start);
+    if (later != later_ends.begin() && std::prev(later)->second > start) --later;
+    for (; later != later_ends.end() && later->first < entry->range.get_end();
+         later = later_ends.erase(later)) {
+      keep_part(start, later->first);
+      merged_start = std::min(merged_start, later->first);
+      start = later->second;
+    }
+    keep_part(start, entry->range.get_end());
+    later_ends[merged_start] = std::max(start, entry->range.get_end());
+  }
+  entries_ = std::move(kept);
+  std::uint64_t byte_count = 0;
+  for (const Entry& entry : entries_) byte_count += entry.data.size() + kEntryOverhead;
+  pool_.replace_queued_bytes(std::exchange(queued_bytes_, byte_count), byte_count);
+}
+
 bool StandbyStream::is_pairing_current() const {
   return replica_.is_paired() && replica_.get_pairing_id() == pairing_id_;
 }
@@ -115,6 +151,8 @@ void StandbyStream::update_state(bool has_unsent_piece) {
   if (state_ == State::kQueuing && !has_unsent_piece && sender_.is_finished()) {
     state_ = State::kSending;
     pass_version_ = replica_.get_stored().last_sequence;
+    may_have_superseded_blocks_ =
+        !entries_.empty() && !is_bug_injected("stream_replays_old_blocks");
     sent_position_.reset();
     update_pool_rate();
   }
@@ -168,6 +206,12 @@ std::optional<ChunkSender::Piece> StandbyStream::take_batch(std::uint64_t size_l
   if (!has_unsent_writes() || !is_pairing_current() ||
       !pool_.has_window(granted_rate_, unacknowledged_bytes_)) {
     return std::nullopt;
+  }
+  if (may_have_superseded_blocks_) {
+    // Only a write that both members have can stand for an earlier one.
+    if (replica_.get_stored().committed_sequence < pass_version_) return std::nullopt;
+    remove_superseded_blocks();
+    may_have_superseded_blocks_ = false;
   }
   const Sequence last_sequence = is_bug_injected("stream_sends_uncommitted")
                                      ? replica_.get_stored().last_sequence

@@ -71,6 +71,8 @@ class StandbyStream final : public WriteObserver {
   void push_entry(Sequence sequence, ByteRange range, Buffer data);
   // Removes at most `size_limit` bytes of data from the first entry, and returns them.
   Entry pop_entry(std::uint64_t size_limit);
+  // Removes from the writes up to `pass_version_` the blocks that a later one of them replaces.
+  void remove_superseded_blocks();
   void update_pool_rate();
 
   Runtime& runtime_;
@@ -87,6 +89,7 @@ class StandbyStream final : public WriteObserver {
   std::uint64_t written_bytes_ = 0;
   Sequence last_long_trim_;
   Sequence pass_version_;  // See StreamBatch.
+  bool may_have_superseded_blocks_ = false;
   std::optional<Sequence> sent_position_;
   std::uint64_t granted_rate_ = 0;
   std::uint64_t pooled_rate_ = 0;

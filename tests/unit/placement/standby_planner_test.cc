@@ -85,11 +85,20 @@ TEST_F(StandbyPlannerTest, EveryVolumeThatStoresDataGetsOneHoweverSmallOrIdle) {
   zone.run_for(seconds(30));
   EXPECT_EQ(get_status().standby_count(), 3);
   create_volumes(87, 100 * kMiB, 100);
+  zone.run_for(seconds(60));
+  EXPECT_EQ(get_status().standby_count(), 90);
   zone.run_for(std::chrono::minutes(31));
   EXPECT_EQ(get_status().standby_count(), 90);
   zone.set_server_up(0, false);
   const Time failed_at = zone.get_time();
-  ASSERT_TRUE(zone.run_until([&] { return zone.get_degraded_count() <= 3; }, seconds(10)));
+  // The idle volumes wait out their hold-down.
+  const auto are_written_volumes_healthy = [&] {
+    return std::ranges::none_of(zone.get_volumes(), [](const region::FluidVolume& volume) {
+      return volume.writes_per_second > 0 && volume.degraded_at;
+    });
+  };
+  ASSERT_FALSE(are_written_volumes_healthy());
+  ASSERT_TRUE(zone.run_until(are_written_volumes_healthy, seconds(10)));
   EXPECT_LE(to_seconds(zone.get_time() - failed_at), 1.5);
 }
 

@@ -159,6 +159,31 @@ TEST_F(StandbyStreamTest, PrefixOutlastsTheLossOfOneMemberAfterTheOther) {
   EXPECT_TRUE(read_replica(2) == read_replica(0));
 }
 
+// The standby may hold the last intact copy of a block.
+TEST_F(StandbyStreamTest, QueuedWriteReplacesNoLaterContentThatTheLastPassHasSent) {
+  for (const bool is_bug : {false, true}) {
+    StreamZone zone;
+    set_injected_bugs(is_bug ? "stream_replays_old_blocks" : "");
+    zone.set_rate(kMiB);
+    const std::uint64_t offset = kVolumeSize - kChunkSize;
+    zone.trim_range({offset, kChunkSize});
+    ASSERT_TRUE(zone.write_value(*zone.volume, {offset, kChunkSize}, 'b'));
+    ASSERT_TRUE(zone.write_value(*zone.volume, {offset + kBlockSize, kBlockSize}, 'c'));
+    bool has_had_content = false;
+    bool has_lost_content = false;
+    for (int count = 0; count < 1000 && !zone.get_prefix(); ++count) {
+      zone.world.run_for(10ms);
+      const bool has_content = zone.read_replica(2)[offset + kBlockSize] == 'c';
+      has_lost_content |= has_had_content && !has_content;
+      has_had_content |= has_content;
+    }
+    set_injected_bugs("");
+    EXPECT_EQ(has_lost_content, is_bug);
+    ASSERT_TRUE(zone.wait_until_current());
+    EXPECT_TRUE(zone.read_replica(2) == zone.read_replica(0));
+  }
+}
+
 TEST_F(StandbyStreamTest, PassEndsThePrefixUntilTheNextStream) {
   start_standby();
   clear_grants();
