@@ -15,8 +15,7 @@ struct StateEntry {
   std::vector<ReplicaState> successors;
 };
 
-// A candidate becomes partial if a config names or retains its node before it is complete, unless
-// an operator promotes its consistent prefix.
+// A candidate becomes partial if a config names or retains its node before it is complete.
 const StateEntry& find_entry(ReplicaState state) {
   static const std::array<StateEntry, 13> kEntries{{
       {kMember, "member", {kFormerMember, kPartialMember}},
@@ -31,13 +30,9 @@ const StateEntry& find_entry(ReplicaState state) {
       {kUnusedCopy, "unused_copy", {kMember, kUnusedCopyMember, kCandidate, kCachedCopy}},
       {kCandidate,
        "candidate",
-       {kCompleteCandidate, kStandby, kCachedCopy, kMember, kPartialMember, kPartialFormerMember}},
-      {kStandby,
-       "standby",
-       {kCandidate, kCachedCopy, kMember, kPartialMember, kPartialFormerMember}},
-      {kCachedCopy,
-       "cached_copy",
-       {kCandidate, kStandby, kMember, kPartialMember, kPartialFormerMember}},
+       {kCompleteCandidate, kStandby, kCachedCopy, kPartialMember, kPartialFormerMember}},
+      {kStandby, "standby", {kCandidate, kCachedCopy, kPartialMember, kPartialFormerMember}},
+      {kCachedCopy, "cached_copy", {kCandidate, kStandby, kPartialMember, kPartialFormerMember}},
       {kCompleteCandidate,
        "complete_candidate",
        {kMember, kFormerMember, kUnusedCandidate, kPartialMember}},

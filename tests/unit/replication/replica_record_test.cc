@@ -168,6 +168,7 @@ pb::ReplicaRecord make_record_with_the_most_snapshots(std::uint64_t size_bytes) 
   fill_message(record);
   record.clear_markers();
   record.mutable_config()->set_size_bytes(size_bytes);
+  record.mutable_config()->clear_wrapped_key();  // It is not admitted with the longest tenant.
   record.mutable_config()->clear_snapshot_summary();
   pb::SnapshotSummary& summary = *record.mutable_config()->mutable_snapshot_summary();
   for (std::size_t index = 0; index < kMaxSnapshotCount; ++index)
