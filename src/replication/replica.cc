@@ -141,6 +141,8 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
   if (is_intact()) record_.set_member_epoch(get_epoch());
   ReplicaState state = state_;
   if (is_promoted_by(config)) {
+    // Only an operator may declare a standby's prefix whole, so the table has no such transition.
+    if (is_candidate()) state_ = ReplicaState::kFormerMember;
     promote_kept_copy(config);
     state = ReplicaState::kMember;
   } else if (is_candidate()) {
