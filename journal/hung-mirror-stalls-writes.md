@@ -12,4 +12,7 @@
 
 **Cost.** As after a crash, the snapshots have one usable copy until the new member has fetched them. A mirror of an earlier release, and one that is reached only through a relay, does not tell its primary, and is replaced by a move as before.
 
+**Credits brought the stall back.** A write that waits for the mirror's credit is not sequenced, so the mirror owed neither a write nor a confirmation. The simulator found it, in seed 39 of `--scale pools`.
+A request for credit now counts like a write (`CreditTest.MirrorWhoseDiskHangsBeforeItLogsACreditIsReplaced`).
+
 **Tests.** `SlowDiskTest.MirrorWithAHungDiskIsReplacedLikeALostOne`, `FirstWriteOfAClientAlsoExposesAFullMirror` and `MirrorWhoseDiskResumesNeedsNoCopy`.

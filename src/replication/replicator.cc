@@ -15,6 +15,15 @@ bool is_attachment_current(const Replica& replica, std::uint64_t attachment_numb
   return attachment_number >= replica.get_config().attachment_number();
 }
 
+// The mirror logs a credit, like a write, before it answers.
+bool is_mirror_flush_awaited(const Replica& replica) {
+  const StreamProgress& progress = replica.get_progress();
+  return progress.mirror_durable_sequence < replica.get_stored().last_sequence ||
+         std::ranges::any_of(progress.credits.members, [](const PairCredits::Member& member) {
+           return member.is_mirror && member.account.is_request_pending();
+         });
+}
+
 }  // namespace
 
 Replicator::Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas,
@@ -318,11 +327,11 @@ void Replicator::advance_commit(Replica& replica) {
 // the wait and the mirror's own report.
 void Replicator::check_mirror_stall(Replica& replica, Time now) {
   StreamProgress& progress = replica.get_progress();
-  const bool owes_write = progress.mirror_durable_sequence < replica.get_stored().last_sequence;
+  const bool owes_flush = is_mirror_flush_awaited(replica);
   // Confirmations of reads need no flush, so they are no progress of a write.
   const std::pair position(progress.mirror_durable_sequence,
-                           owes_write ? 0 : replica.get_received_confirmation());
-  if (!owes_write && !replica.is_confirmation_pending()) {
+                           owes_flush ? 0 : replica.get_received_confirmation());
+  if (!owes_flush && !replica.is_confirmation_pending()) {
     progress.mirror_awaited_since.reset();
   } else if (!progress.mirror_awaited_since || position != progress.mirror_position) {
     progress.mirror_awaited_since = now;
@@ -359,12 +368,9 @@ void Replicator::check_active_replicas() {
       progress.sampled_at = now;
     }
     check_mirror_stall(*replica, now);
-    if (progress.mirror_durable_sequence < stored.last_sequence ||
-        replica->is_confirmation_pending()) {
-      replica->get_link()->expect_reply();
-    }
-    replica->get_load().is_replicating =
-        !stored.uncommitted_writes.empty() || replica->is_confirmation_pending();
+    const bool is_awaited = is_mirror_flush_awaited(*replica) || replica->is_confirmation_pending();
+    if (is_awaited) replica->get_link()->expect_reply();
+    replica->get_load().is_replicating = is_awaited || !stored.uncommitted_writes.empty();
     return !replica->get_load().is_replicating;
   });
   if (!active_ids_.empty()) {

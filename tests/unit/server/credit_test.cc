@@ -219,6 +219,21 @@ TEST_F(CreditTest, RemirrorThatMayOvercommitAlsoTakesATargetThatItFillsExactly) 
   EXPECT_TRUE(find_replica(2) != nullptr && find_replica(2)->is_paired());
 }
 
+TEST_F(CreditTest, MirrorWhoseDiskHangsBeforeItLogsACreditIsReplaced) {
+  write_chunks(0, 1, 'a');
+  world.run_for(4s);
+  servers[1].medium->get_options().is_hung = true;
+  const Sequence last_sequence = find_replica(0)->get_stored().last_sequence;
+  const PendingWrite write = start_write(volume_, {8 * kMiB, kMaxIoSize}, 'b');
+  ASSERT_TRUE(world.run_until([&] { return !servers[0].report.degraded_replicas().empty(); }, 6s));
+  EXPECT_EQ(find_replica(0)->get_stored().last_sequence, last_sequence);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  commit_epoch(0, 2, {0, 1, 2});
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 2s));
+  EXPECT_EQ(*write, Status());
+}
+
 TEST_F(CreditTest, WaitForTheSpaceThatARetainedImagePinsIsReported) {
   write_chunks(0, 1, 'a');
   ASSERT_TRUE(get_node(0).get_replicas().get_images().retain_replica(*find_replica(0), 0).ok());
