@@ -116,10 +116,24 @@ def test_only_the_delta_moves_when_a_volume_has_a_standby(start_cluster, role, s
     wait_until(has_standby, "the standby is complete", 90)
     copied_bytes = cluster.get_recovery_status()["copied_bytes_total"]
     volume = cluster.wait_for_health("volume")
+    standby = wait_until(lambda: cluster.get_volume("volume")["standby_server"], "it is listed")
     started_at = time.monotonic()
     cluster.kill_processes(volume[role])
     write_range(handle, data[:4 * KIB])
     print("write stall:", time.monotonic() - started_at)
-    cluster.wait_for_health("volume", excluded_server=volume[role])
+    recovered = cluster.wait_for_health("volume", excluded_server=volume[role])
+    assert standby in (recovered["primary"], recovered["mirror"])
     wait_until(lambda: cluster.get_recovery_status()["active_count"] == 0, "the copy has ended")
+
+    def is_next_standby_current():
+        write_range(handle, data[:4 * KIB])
+        view = cluster.get_volume("volume")
+        return (view["standby_server"] not in (None, standby)
+                and (view["standby_status"] or {}).get("state") == "current"
+                and cluster.get_recovery_status()["copied_bytes_total"] - copied_bytes >= GIB)
+
+    # The fourth server receives the next standby, which the total includes.
+    if server_count == 4:
+        wait_until(is_next_standby_current, "the next standby is current", 90)
+        copied_bytes += GIB
     assert cluster.get_recovery_status()["copied_bytes_total"] - copied_bytes < 64 * MIB
