@@ -492,7 +492,10 @@ bool Repairer::is_lost_for_good(const Replica& replica, const Repair& repair) {
   }
   const Time now = runtime_.get_time();
   Search& search = searches_.try_emplace(id, Search{replica.get_epoch(), now}).first->second;
-  if (search.epoch != replica.get_epoch()) search = {replica.get_epoch(), now};
+  if (std::exchange(search.epoch, replica.get_epoch()) != replica.get_epoch()) {
+    search.started_at = now;
+    search.former_member_ids.reset();
+  }
   if (now - search.started_at < kLastCopyTimeout) return false;
   query_former_members(id);
   return search.former_member_ids &&
