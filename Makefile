@@ -94,7 +94,8 @@ build-sanitize: install-test-packages
 	cmake --build $(SANITIZE_DIRECTORY) -j $(JOBS)
 
 test-sanitize: build-sanitize
-	ctest --test-dir $(SANITIZE_DIRECTORY) -j $(JOBS) --output-on-failure --label-exclude 'model|simulator'
+	ctest --test-dir $(SANITIZE_DIRECTORY) -j $(JOBS) --output-on-failure --timeout 3000 \
+	  --label-exclude 'model|simulator'
 	BULKHEAD_BUILD_DIRECTORY=$(SANITIZE_DIRECTORY) $(PYTEST) -n $(PYTEST_JOBS) -m sanitize
 
 lint: lint-format lint-python lint-names lint-tidy
