@@ -16,7 +16,8 @@
 namespace bulkhead {
 
 // Executes the calls of admin.proto. Replies are linearizable: each follows either a fenced commit
-// or a leadership check. Only a successful Locate, which is a hint, needs neither.
+// or a leadership check. Only a successful Locate, which is a hint, needs neither. The calls that
+// create, change and locate volumes, and those about the zone, each have a file admin_*.cc.
 class AdminService {
  public:
   AdminService(Runtime& runtime, Network& network, LeaderOptions placement,
@@ -47,8 +48,8 @@ class AdminService {
   void finish_create(const AdminCall& call, Reservation reservation);
   void release_name(const VolumeName& name);
   void change_volume(const AdminCallPointer& call, const SpacePlanner::Plan& plan = {});
-  // Commits a volume's record, and calls back once its segments' records have followed it.
   void refuse_growth(const AdminCallPointer& call, const Status& error);
+  // Commits a volume's record, and calls back once its segments' records have followed it.
   void commit_volume(pb::VolumeRecord record, RecordWriter::Priority priority, Callback on_done);
   void wait_for_snapshot_space(const AdminCallPointer& call, const char* cause);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
@@ -89,6 +90,7 @@ class AdminService {
   [[nodiscard]] pb::ControllerReply make_volume_reply(const pb::ControllerRequest& request,
                                                       const pb::VolumeRecord& record) const;
   void reply_after_confirmation(const AdminCallPointer& call, Result<pb::ControllerReply> reply);
+  static Duration get_wait_timeout(const AdminCall& call);
   VolumeId draw_volume_id(bool is_segmented);
   std::string draw_secret();
 
