@@ -67,3 +67,19 @@ Each run now ends by damaging, on both members, a block that a third copy has.
 
 The two waits that were traced are the known one for a target that keeps a copy and lacks the space for another, on servers that repeated promotions had filled.
 Without the search for holders, a block is lost within the first 20 seeds of `--faults drain --in-order`.
+
+## A marker that a write had overtaken
+
+Seed 20003921 of the bad-block sweep at e7930280 returned an old write. A slow copy had read a bad block, and sent its marker 300 ms later, after the tenant had overwritten the block. The marker had the
+checksum of the old content, but the source derived its origin when it sent it, and so gave it that of the new write. The new content then went bad too. The next copy sent a marker with the same origin, so the target
+kept its own, and a repair later accepted the old content from an old disk because it matched the checksum.
+
+| Option | Why not |
+|---|---|
+| Leave the block out, since it is sent again | A repair also counts as a write, and raises no version. A copy that is resumed would then miss the block |
+| Compare the block's version with that of the read | A version covers many blocks, so a block that is never sent again would lose its origin |
+| Read the chunk again | The search for the block on the candidate is under way for that read |
+
+The sender now notes which blocks were written after it read them. Their markers get the origin that no holder satisfies, which a target already gives to its own bad blocks, and the source does not mark the new content.
+`LostBlockCopyTest.MarkerThatAWriteHasOvertakenIsReplacedByThatOfTheWrite` fails with the injected bug `marker_with_later_origin`.
+The first fix missed the writes that a standby's stream queues beside the last pass, which the test then showed.

@@ -36,7 +36,15 @@ void ChunkSender::observe_write(ByteRange range) {
   if (is_bug_injected("copy_ignores_writes")) return;
   if (range.length <= kMaxIoSize) written_bytes_ += range.length;
   schedule_.add_write(range, store_.find_replica(pair_id_)->last_sequence + 1);
+  outdate_reads(range);
   on_readable_();
+}
+
+void ChunkSender::outdate_reads(ByteRange range) {
+  for (const std::shared_ptr<ChunkRead>& read : reads_) {
+    if (read->range.overlaps(range))
+      read->outdated_mask |= compute_block_mask(read->step.index, range);
+  }
 }
 
 void ChunkSender::read_ahead(std::uint64_t byte_limit, CopyQueue& queue) {
@@ -204,6 +212,7 @@ void ChunkSender::add_payload(ChunkRead& read, std::uint64_t size_limit, Piece& 
   read.mask &= ~compute_block_mask(read.step.index, range);
   piece.header.set_offset(range.offset);
   forget_bad_blocks(range);
+  piece.outdated_mask = read.outdated_mask;
   piece.payload = read.content->data.slice(range.offset - read.range.offset, range.length);
   for (const std::uint64_t offset : read.content->bad_blocks) {
     if (!range.overlaps({offset, kBlockSize})) continue;

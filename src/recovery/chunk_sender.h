@@ -25,6 +25,8 @@ class ChunkSender final : public WriteObserver {
   struct Piece {
     pb::CopyData header;
     Buffer payload;
+    // The blocks of its chunk that have been written since they were read, and will be sent again.
+    DirtyBlocks::Mask outdated_mask = 0;
 
     [[nodiscard]] std::uint64_t get_size() const { return header.ByteSizeLong() + payload.size(); }
     // What it takes of a window and of a turn. Empty pieces are work for the target too.
@@ -36,6 +38,8 @@ class ChunkSender final : public WriteObserver {
   virtual ~ChunkSender() = default;
 
   void observe_write(ByteRange range) override;
+  // For a write that a stream will send. See Piece::outdated_mask.
+  void outdate_reads(ByteRange range);
   [[nodiscard]] CopySchedule& get_schedule() { return schedule_; }
 
   // Queues reads until about `byte_limit` bytes are waiting to be taken.
@@ -73,6 +77,7 @@ class ChunkSender final : public WriteObserver {
     ByteRange range;
     std::optional<ReadResult> content;
     DirtyBlocks::Mask lost_mask = 0;  // See find_lost_block().
+    DirtyBlocks::Mask outdated_mask = 0;
   };
 
   void start_read(const std::shared_ptr<ChunkRead>& read, IoTicket ticket);

@@ -362,7 +362,7 @@ void CopySource::send_data() {
         return schedule_step(std::min(paused_until_ - now, kPollInterval));
       next_piece_ = take_piece();
       if (!next_piece_) return;
-      add_origins(next_piece_->header);
+      add_origins(*next_piece_);
       next_piece_->header.set_yields_to_tenants(yields);
       if (yields) {
         paused_until_ =
@@ -426,10 +426,16 @@ void CopySource::compress_piece(ChunkSender::Piece& piece) {
   piece.payload = *std::move(compressed);
 }
 
-void CopySource::add_origins(pb::CopyData& data) {
-  for (const std::uint64_t offset : data.bad_blocks()) {
-    *data.add_origins() =
-        encode_origin(mark_bad_block(context_.store, context_.replicas, *find_replica(), offset));
+// A marker has the checksum of what was read. With the origin of a later write, the candidate would
+// keep it if that write is lost too, and then repair the block with the earlier content.
+void CopySource::add_origins(ChunkSender::Piece& piece) {
+  for (const std::uint64_t offset : piece.header.bad_blocks()) {
+    const bool is_outdated = (piece.outdated_mask &
+                              compute_block_mask(offset / kChunkSize, {offset, kBlockSize})) != 0 &&
+                             !is_bug_injected("marker_with_later_origin");
+    *piece.header.add_origins() = encode_origin(
+        is_outdated ? BlockOrigin{.sequence = kUnknownVersion, .has_uncommitted_write = true}
+                    : mark_bad_block(context_.store, context_.replicas, *find_replica(), offset));
   }
 }
 

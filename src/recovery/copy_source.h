@@ -99,7 +99,7 @@ class CopySource {
   void send_piece(ChunkSender::Piece piece);
   [[nodiscard]] bool should_yield() const;
   void compress_piece(ChunkSender::Piece& piece);
-  void add_origins(pb::CopyData& data);
+  void add_origins(ChunkSender::Piece& piece);
   void request_dirty_list();
   void send_block_query();
   // Both return true while the candidate is being searched for a block that this replica has lost.

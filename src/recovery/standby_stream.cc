@@ -55,6 +55,7 @@ void StandbyStream::observe_write(ByteRange range) {
 void StandbyStream::observe_append(ByteRange range, const Buffer& data) {
   if (!is_pairing_current()) stop();
   if (state_ == State::kStopped) return sender_.observe_write(range);
+  sender_.outdate_reads(range);
   const Sequence sequence = replica_.get_stored().last_sequence + 1;
   if (range.length > kMaxIoSize) last_long_trim_ = sequence;
   if (data.empty()) push_entry(sequence, range, {});

@@ -16,6 +16,8 @@ add_unit_bug_test(cut_only_at_markers client
 add_unit_bug_test(delete_on_removal server FormerMemberTest.IsKeptUntilBothMembersHaveAnswered)
 add_unit_bug_test(ignore_client_evidence server
                   FormerMemberTest.ClientsLaterWriteMakesAnOldDiskSuspectForGood)
+add_unit_bug_test(marker_with_later_origin server
+                  LostBlockCopyTest.MarkerThatAWriteHasOvertakenIsReplacedByThatOfTheWrite)
 add_unit_bug_test(marker_without_checksum server
                   LostChecksumTest.CatchUpKeepsTheChecksumOfAnUnchangedBlock)
 add_unit_bug_test(overwrite_stale_member server
