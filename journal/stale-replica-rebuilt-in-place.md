@@ -20,3 +20,11 @@ entry would have been simpler, but a cutover without proof has to void the water
 
 **Tests.** `LastResortTargetTest.StaleMember*` and `*RebuiltMember*`, `test_stale_replica_is_rebuilt_without_a_spare_server`, and the model `history`
 with `HAS_LAST_RESORT`.
+
+## A seal that was never stored
+
+Seed 20015791 of the bad-block sweep at e7930280 left a volume without a usable member. The source sealed for its stale peer, and a failover ended the epoch 1 ms later. The source took that for the end of its cutover,
+showed the new history to the peer in its next copy, and crashed before the seal was flushed. After the restart it had an older history than its peer, which is how an old disk looks, and so declared itself stale.
+
+Waiting with the next copy until the new config is stored would also have worked, but the history leaves in sync messages too. A copy cannot complete before its seal is flushed, so the source now adopts
+only a flushed seal. `LastResortTargetTest.SourceThatLosesItsUnflushedSealInACrashStaysIntact` fails with the injected bug `adopt_unstored_seal`.

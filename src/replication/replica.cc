@@ -164,8 +164,12 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
   } else if (is_named && config.epoch() > get_epoch() &&
              config.history_id() == get_config().history_id()) {
     // A copy onto the source's own peer changes no member, so any later epoch ends its cutover.
-    // The peer stays stale unless its copy is complete.
-    if (is_sealed() && record_.is_sealed_for_peer()) adopt_cutover(get_epoch());
+    // The peer stays stale unless its copy is complete, which needs a stored seal. A crash could
+    // undo a cutover without one after the peer had learned it, and this replica would seem old.
+    if (is_sealed() && record_.is_sealed_for_peer() &&
+        (unstored_seal_epoch_ != get_epoch() || is_bug_injected("adopt_unstored_seal"))) {
+      adopt_cutover(get_epoch());
+    }
     if (is_complete_copy()) {
       finish_rebuild();
       state = ReplicaState::kMember;
@@ -353,6 +357,7 @@ void Replica::seal(bool is_for_peer) {
   BULKHEAD_CHECK(is_intact() && !is_sealed(), "pair {:016x}", id_);
   record_.set_sealed_epoch(get_epoch());
   record_.set_is_sealed_for_peer(is_for_peer);
+  unstored_seal_epoch_ = get_epoch();
   pb::Cutover& cutover = *record_.mutable_pending_cutover();
   cutover.set_epoch(get_epoch());
   cutover.set_source_node_id(node_id_);

@@ -382,6 +382,7 @@ class Replica {
   bool needs_sync_ = true;
   bool is_checked_ = true;
   bool is_volatile_ = false;
+  Epoch unstored_seal_epoch_;  // 0 once the seal is flushed.
   bool has_paired_ = false;
   bool has_every_write_ = false;
   bool has_last_paired_as_primary_ = false;

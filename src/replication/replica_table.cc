@@ -323,6 +323,9 @@ void ReplicaTable::seal_replica(Replica& replica, NodeId candidate_id) {
   if (is_bug_injected("skip_seal")) return;
   replica.seal(/*is_for_peer=*/replica.has_peer(candidate_id));
   save_record(replica);
+  store_.flush(replica.get_scope().wrap([&replica, epoch = replica.get_epoch()] {
+    if (replica.unstored_seal_epoch_ == epoch) replica.unstored_seal_epoch_ = Epoch();
+  }));
   unpair_replica(replica);
 }
 

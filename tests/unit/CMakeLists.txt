@@ -9,6 +9,8 @@ endfunction()
 
 add_unit_bug_test(accept_unconfirmed_config controller
                   RebuildTest.OutdatedConfigServesNobodyWhileUnknownServersAreLate)
+add_unit_bug_test(adopt_unstored_seal server
+                  LastResortTargetTest.SourceThatLosesItsUnflushedSealInACrashStaysIntact)
 add_unit_bug_test(copy_without_image server
                   UncommittedOverwriteTest.KeptBlockOutlivesAWriteOfALostSource)
 add_unit_bug_test(cut_only_at_markers client

@@ -1015,6 +1015,24 @@ TEST_F(LastResortTargetTest, PartlyRebuiltMemberStaysStaleInLaterEpochs) {
   EXPECT_EQ(read_value(writer_, {kChunkSize, 2 * kChunkSize}), 'c');
 }
 
+// A failover ends the epoch, and the next copy shows the source's history to the stale member.
+TEST_F(LastResortTargetTest, SourceThatLosesItsUnflushedSealInACrashStaysIntact) {
+  make_mirror_stale();
+  grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(0)->is_sealed(); }, 10s));
+  servers[0].medium->get_options().is_hung = true;
+  commit_epoch(0, 1, {0, 1});
+  world.run_for(200ms);
+  kill_server(0);
+  servers[0].medium->get_options().is_hung = false;
+  servers[0].grants.clear_copies();
+  start_server(0);
+  world.run_for(2s);
+  ASSERT_NE(find_replica(0)->get_integrity(), Integrity::kStale);
+  remirror(0, 1);
+  EXPECT_EQ(read_value(writer_, kFirstBlock), 'b');
+}
+
 TEST_F(LastResortTargetTest, RebuiltMemberOutlivesASourceThatDiesBeforeTheCutover) {
   make_mirror_stale();
   grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
