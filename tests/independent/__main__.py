@@ -14,10 +14,10 @@ from independent.checks import (
     API_LATENCY_LIMIT_SECONDS, check_record, get_p99_seconds, get_sick_period_calls,
     get_undisrupted_calls)
 from independent.disk_faults import DISK_EPISODES
-from independent.domain_faults import DOMAIN_EPISODES
 from independent.network_faults import NETWORK_EPISODES
 from independent.record import Record
-from independent.runner import EPISODES, ROOTLESS_EPISODES, RunOptions, draw_episodes, run_episodes
+from independent.runner import (
+    EPISODES, ROOTLESS_EPISODES, SMALL_DISK_EPISODES, RunOptions, draw_episodes, run_episodes)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -53,13 +53,17 @@ def parse_arguments() -> argparse.Namespace:
                         metavar="EPISODE", help="replaces the episodes between the upgrade's steps")
     parser.add_argument("--segments", action="store_true",
                         help="divides the volumes into segments of 1 MiB")
+    parser.add_argument("--encrypt-all", action="store_true",
+                        help="encrypts every volume, and searches disks and backups for plaintext")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES)
     arguments = parser.parse_args()
     arguments.servers = arguments.servers or (6 if arguments.domains else 4)
     if arguments.domains and (arguments.servers % 3 or arguments.servers < 6):
         parser.error(f"--domains needs 6, 9, 12 or 15 servers, not {arguments.servers}")
+    if arguments.encrypt_all and arguments.upgrade_from:
+        parser.error("--encrypt-all excludes --upgrade-from, whose release cannot encrypt")
     if arguments.domains and not arguments.episodes:
-        arguments.episodes = list(DOMAIN_EPISODES)
+        arguments.episodes = list(SMALL_DISK_EPISODES)
     if not arguments.episodes:
         arguments.episodes = [
             *(name for name in ROOTLESS_EPISODES if name != "standby" or arguments.standby),
@@ -67,8 +71,8 @@ def parse_arguments() -> argparse.Namespace:
             *(DISK_EPISODES if arguments.disk_faults else ())]
     if not arguments.netns and NETWORK_EPISODES.keys() & arguments.episodes:
         parser.error(f"the episodes {', '.join(NETWORK_EPISODES)} need --netns")
-    if not arguments.domains and DOMAIN_EPISODES.keys() & arguments.episodes:
-        parser.error(f"the episodes {', '.join(DOMAIN_EPISODES)} need --domains")
+    if not arguments.domains and SMALL_DISK_EPISODES.keys() & arguments.episodes:
+        parser.error(f"the episodes {', '.join(SMALL_DISK_EPISODES)} need --domains")
     return arguments
 
 
@@ -98,7 +102,7 @@ def main() -> int:
                          arguments.servers, arguments.shards, arguments.rate, arguments.netns,
                          arguments.upgrade_from and arguments.upgrade_from.resolve(),
                          arguments.shuffle_upgrade, arguments.segments, arguments.mixed_episodes,
-                         arguments.domains)
+                         arguments.domains, arguments.encrypt_all)
     record = run_episodes(
         options, draw_episodes(arguments.seed, arguments.episodes, arguments.seconds))
     violations = check_record(record, arguments.api_limit_seconds)

@@ -53,6 +53,8 @@ class FullZone:
                    AGENTS[1], protocol=protocol) for protocol in (NBD, VHOST_USER_BLK)]
 
     def add_tenant(self, size_bytes: int, *options: str) -> Tenant:
+        if "--from-snapshot" not in options:  # A clone is encrypted if its source is.
+            options += tuple(self.testbed.choose_encryption_options())
         volume_id = self.cluster.run_client(
             "volume", "create", f"tenant-{self.generator.getrandbits(32)}", "--zone", ZONE,
             "--size", str(size_bytes), *options)["id"]
@@ -79,7 +81,7 @@ class FullZone:
         source.set_content(source.values, len(clone.values))
         source.attach_volume()
 
-    def provision_zone(self) -> None:
+    def provision_zone(self, provisioned_share: float, written_share: float) -> None:
         for volume in self.sparse_volumes:
             self.testbed.create_idle_volume(volume)
             self.testbed.volumes.append(volume)
@@ -90,10 +92,10 @@ class FullZone:
         for size_bytes in itertools.cycle(TENANT_SIZES):
             total_bytes = (sum(volume.size_bytes for volume in self.testbed.volumes)
                            + sum(len(tenant.values) for tenant in self.tenants) * BLOCK_SIZE)
-            if 2 * (total_bytes + size_bytes) > PROVISIONED_SHARE * capacity_bytes:
+            if 2 * (total_bytes + size_bytes) > provisioned_share * capacity_bytes:
                 break
             self.add_tenant(size_bytes)
-        self.start_writers(partial(Tenant.fill_volume, written_share=INITIAL_WRITTEN_SHARE))
+        self.start_writers(partial(Tenant.fill_volume, written_share=written_share))
         self.wait_for_writers("the first writes")
 
     def start_writers(self, write: Callable[[Tenant, random.Random], None]) -> None:
@@ -200,13 +202,15 @@ def configure_recovery(testbed: Testbed, *options: str) -> None:
 
 
 @contextlib.contextmanager
-def fill_zone(testbed: Testbed, generator: random.Random) -> Iterator[FullZone]:
+def fill_zone(testbed: Testbed, generator: random.Random,
+              provisioned_share: float = PROVISIONED_SHARE,
+              written_share: float = INITIAL_WRITTEN_SHARE) -> Iterator[FullZone]:
     """At the exit, every tenant must finish its fill and have exactly its content."""
     testbed.measure_leaked_space()
     configure_recovery(testbed, "--standby-threshold", "1MiB")
     zone = FullZone(testbed, generator)
     try:
-        zone.provision_zone()
+        zone.provision_zone(provisioned_share, written_share)
         yield zone
         zone.wait_for_writers("the fill after the domain's return")
         testbed.wait_for_recovery()

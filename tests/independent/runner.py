@@ -26,15 +26,18 @@ from independent.network_faults import NETWORK_EPISODES
 from independent.record import Interval, Record
 from independent.segment_faults import SEGMENT_EPISODES
 from independent.snapshot_faults import SNAPSHOT_EPISODES
+from independent.standby_faults import STANDBY_EPISODES
 from independent.testbed import Testbed, log_event
+from independent.thin_faults import THIN_EPISODES
 from independent.upgrade import MIXED_EPISODES, list_upgrade_episodes
 from independent.writer_faults import WRITER_EPISODES
 
 ROOTLESS_EPISODES = (
     PROCESS_EPISODES | AVAILABILITY_EPISODES | API_EPISODES | WRITER_EPISODES
     | FORMER_MEMBER_EPISODES | MIGRATION_EPISODES | SEGMENT_EPISODES | SNAPSHOT_EPISODES
-    | FRONT_END_EPISODES)
-EPISODES = ROOTLESS_EPISODES | NETWORK_EPISODES | DISK_EPISODES | DOMAIN_EPISODES
+    | FRONT_END_EPISODES | STANDBY_EPISODES)
+SMALL_DISK_EPISODES = DOMAIN_EPISODES | THIN_EPISODES
+EPISODES = ROOTLESS_EPISODES | NETWORK_EPISODES | DISK_EPISODES | SMALL_DISK_EPISODES
 
 
 @dataclass
@@ -53,6 +56,7 @@ class RunOptions:
     has_segments: bool = False
     mixed_episode_names: Sequence[str] = ()  # Between the upgrade's steps. Empty for the default.
     has_domains: bool = False
+    encrypts_all_volumes: bool = False
 
 
 def draw_episodes(seed: int, names: list[str], duration_seconds: float) -> Iterator[str]:
@@ -100,6 +104,8 @@ def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
                        options.has_namespaces, options.has_domains)
         testbed.record.racks = {name: process["rack"] for name, process
                                 in cluster.get_processes().items() if process["role"] == "server"}
+        if options.encrypts_all_volumes:
+            testbed.enable_default_encryption()
         for volume in testbed.volumes:
             testbed.create_volume(volume)
         testbed.prioritize_healthy_zone()
@@ -131,6 +137,7 @@ def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
         for observer in observers:
             observer.join()
         read_both_replicas(testbed)
+        testbed.expect_no_plaintext(cluster.directory / "data")
     except Exception:  # What was recorded until then is still checked.
         testbed.record.abort_reason = traceback.format_exc(limit=-6)
     finally:

@@ -85,6 +85,7 @@ class VolumeTree:
 
     def restore_backups(self, generator: random.Random) -> None:
         """Deletes each afterwards, in a random order, so that some outlive their base."""
+        self.testbed.expect_no_plaintext(self.store_directory)
         store = ("--from", self.store_directory.as_uri())
         for backup_id in generator.sample(list(self.backups), len(self.backups)):
             volume_id = self.cluster.run_client("backup", "restore", backup_id, *store, "--name",

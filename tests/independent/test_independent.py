@@ -13,13 +13,15 @@ from independent.checks import (
     check_copy_rate, check_fencing, check_io_errors, check_linearizability, check_record,
     check_two_live_copies)
 from independent.commit_observer import append_sample
-from independent.layout import UNALIGNED_LAYOUT
+from independent.layout import BLOCK_LAYOUT, BLOCK_SIZE, UNALIGNED_LAYOUT
 from independent.linearizability import find_cell_violation
+from independent.plaintext import list_plaintext_files
 from independent.record import (
     ABANDONED, CORRUPT_VALUE, DISCONNECTED, ZERO_VALUE, ApiCall, BudgetPeriod, Comparison,
     CounterSample, Fence, Interval, KeptCopy, Kind, Membership, Migration, Operation, Outcome,
     Record, Rejection, ServicePeriod, VolumeHistory)
 from independent.runner import RunOptions, run_episodes
+from independent.write_log import Update, find_longest_prefix
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = REPOSITORY / os.environ.get("BULKHEAD_BUILD_DIRECTORY", "build") / "bin" / "bulkhead"
@@ -136,6 +138,25 @@ def test_rolling_upgrade_keeps_the_promises(tmp_path, previous_program):
     options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, zone_count=1,
                          requests_per_second=150, previous_program=previous_program)
     assert check_record(run_episodes(options, ["departed_writer", "outage"])) == {}
+
+
+def test_plaintext_search_finds_every_cell_in_a_sparse_file(tmp_path):
+    (tmp_path / "ciphertext").write_bytes(random.Random(1).randbytes(16 * BLOCK_SIZE))
+    for cell in range(200):
+        with open(tmp_path / "disk", "wb") as disk:
+            disk.seek(cell * BLOCK_SIZE)
+            disk.write(BLOCK_LAYOUT.encode_cell(cell, cell + 1))
+        assert list_plaintext_files(tmp_path) == [tmp_path / "disk"]
+
+
+@pytest.mark.parametrize("image_values, expected_length", [
+    ([1, 1, 1], 0), ([1, 2, 1], 0), ([2, 2, 1], 1), ([2, 2, ZERO_VALUE], 1),
+    ([2, ZERO_VALUE, ZERO_VALUE], 2), ([3, ZERO_VALUE, ZERO_VALUE], 3),
+    ([3, 2, 1], None), ([1, ZERO_VALUE, ZERO_VALUE], None), ([2, CORRUPT_VALUE, 1], None),
+    ([1, 1], None)])
+def test_prefix_check_accepts_only_the_states_of_a_crash(image_values, expected_length):
+    updates = [Update(0, [2, 2]), Update(1, [ZERO_VALUE, ZERO_VALUE]), Update(0, [3])]
+    assert find_longest_prefix([1, 1, 1], updates, image_values) == expected_length
 
 
 def make_write(value, start, end, error=None, attachment=1):

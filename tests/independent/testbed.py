@@ -16,6 +16,7 @@ from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.client import Client, ClientOptions, Workload
 from independent.cluster import AGENTS, API, ApiConnection, Cluster, CommandError, wait_until
 from independent.layout import BLOCK_LAYOUT, BLOCK_SIZE, SECTOR_LAYOUT, UNALIGNED_LAYOUT, Layout
+from independent.plaintext import list_plaintext_files
 from independent.record import (
     ApiCall, KeptCopy, Kind, Membership, Operation, Outcome, Record, ServicePeriod, VolumeHistory)
 from independent.vhost_user_workload import VhostUserWorkload
@@ -64,6 +65,7 @@ class Testbed:
     def __init__(self, cluster: Cluster, seed: int, requests_per_second: float,
                  has_segments: bool) -> None:
         self.has_segments = has_segments
+        self.encrypts_all_volumes = False
         shapes = SEGMENTED_VOLUME_SHAPES if has_segments else VOLUME_SHAPES
         self.cluster = cluster
         self.seed = seed
@@ -82,6 +84,16 @@ class Testbed:
     def choose_encryption_options(self) -> list[str]:
         """Encrypts every second volume, and the seed decides which."""
         return ["--encrypt"] if self.cluster.key_file and next(self.creation_numbers) % 2 else []
+
+    def enable_default_encryption(self) -> None:
+        self.cluster.run_client("encryption", "set-default", "on", "--zone", ZONE)
+        self.encrypts_all_volumes = True
+
+    def expect_no_plaintext(self, directory: Path) -> None:
+        """Has no effect in a run with plaintext volumes, whose cells have the same data."""
+        if self.encrypts_all_volumes:
+            self.expect_outcome(f"the files in {directory} with plaintext",
+                                list_plaintext_files(directory), [])
 
     def create_volume(self, volume: Volume) -> None:
         self.create_idle_volume(volume)
@@ -278,9 +290,10 @@ class Testbed:
         wait_until(is_space_released, RECOVERY_TIMEOUT_SECONDS, "the release of unused replicas")
 
     def export_replica(self, volume_id: str, data_directory: Path, segment_index: int = 0,
-                       has_segments: bool = False) -> bytes:
-        """`has_segments` is for a segmented volume in a run without `--segments`."""
-        options = ["--segment", str(segment_index)] * (has_segments or self.has_segments)
+                       has_segments: bool | None = None) -> bytes:
+        """`has_segments` is for a volume whose layout does not follow `--segments`."""
+        options = ["--segment", str(segment_index)] * (
+            self.has_segments if has_segments is None else has_segments)
         if self.cluster.key_file:
             options += ["--key-file", str(self.cluster.key_file)]
         image_path = self.cluster.directory / "export.raw"
