@@ -1,4 +1,4 @@
-bulkhead_add_component(simulator DEPENDS
+bulkhead_add_component(simulator TEST_SHARD_COUNT 4 DEPENDS
   bulkhead_sim bulkhead_client bulkhead_controller bulkhead_placement bulkhead_server)
 file(GLOB fault_sources CONFIGURE_DEPENDS faults/*.cc)
 target_sources(bulkhead_simulator PRIVATE ${fault_sources})
