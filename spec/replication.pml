@@ -31,6 +31,11 @@
 #define HAS_OLD_DISK 0
 #endif
 
+/* 1 adds writes that go to the mirror first, and reads whose client asks the mirror. */
+#ifndef HAS_OVERLAP
+#define HAS_OVERLAP 0
+#endif
+
 /* -DBUG=NAME removes one mechanism. */
 #define NO_SEAL 1
 #define NO_LEASE_WAIT 2
@@ -43,6 +48,11 @@
 #define VOLATILE_SEAL 9
 #define FENCE_BY_LEASE_EXPIRY 10
 #define REJOIN_ON_TIMEOUT 11
+#define LOG_BEFORE_ANSWER 12
+#define ACCEPT_UNPAIRED 13
+#define REUSE_MIRROR_ANSWER 14
+#define ANSWER_UNPAIRED 15
+#define DELEGATE_UNPAIRED 16
 #ifndef BUG
 #define BUG 0
 #endif
@@ -91,8 +101,11 @@ Replica replicas[NODE_COUNT];
 #define WRITE_PROVEN 4
 #define WRITE_LOGGED 5
 #define WRITE_MIRRORED 6
+#define WRITE_FORWARDED 7 /* Sent to the mirror, and not logged. */
+#define WRITE_ACCEPTED 8  /* The mirror's confirmation of it is in flight. */
 typedef Request {
-  unsigned state : 3;
+  unsigned state : 4;
+  unsigned is_delegated : 1; /* A read whose client obtains the proof. */
   unsigned value : 2;
   unsigned is_in_doubt : 1;
   unsigned is_awaited : 1;  /* The client has not moved on to another session. */
@@ -121,6 +134,7 @@ typedef Client {
   unsigned operation : 2;
   unsigned value : 2; /* The value to write, or the oldest that the read may return. */
   unsigned is_forbidden : 1;
+  unsigned confirmed_epoch : 3; /* Of the mirror's answer for this read, or 0. */
   unsigned has_observed : 1;
   unsigned observed_value : 2
 };
@@ -156,6 +170,7 @@ hidden byte newest_version;
 inline clear_request(node) {
   requests[node].state = IDLE;
   requests[node].value = 0;
+  requests[node].is_delegated = false;
   requests[node].is_in_doubt = false;
   requests[node].is_awaited = false;
   requests[node].is_forbidden = false
@@ -262,6 +277,7 @@ inline complete_operation(node, client) {
     clients[client].operation = IDLE;
     clients[client].value = 0;
     clients[client].is_forbidden = false;
+    clients[client].confirmed_epoch = (BUG == REUSE_MIRROR_ANSWER) * clients[client].confirmed_epoch;
     clients[client].has_observed = client;
     clients[client].observed_value = client * requests[node].value
   :: else
@@ -277,10 +293,31 @@ inline check_right_to_serve(node) {
   assert(!requests[node].is_forbidden)
 }
 
+/* P2: the read is not stale, and the block changes only by the attachment's own writes. */
+inline complete_read(node, client) {
+  assert(!requests[node].is_awaited || requests[node].value >= clients[client].value);
+  assert(!requests[node].is_awaited || !clients[client].has_observed ||
+         requests[node].value == clients[client].observed_value);
+  complete_operation(node, client)
+}
+
+inline log_write(node) {
+  assert(!requests[node].is_forbidden);
+  replicas[node].previous_value = replicas[node].value;
+  replicas[node].is_unflushed = true;
+  replicas[node].is_in_doubt = true;
+  replicas[node].value = requests[node].value;
+  replicas[node].sequence++;
+  replicas[node].can_forget_config = false
+}
+
 #define self replicas[n]
 #define peer replicas[peer_of(n)]
 #define request requests[n]
 #define requester clients[view(n).attachment]
+#define can_sequence_write                                                   \
+  (self.is_paired && !self.is_unflushed && self.sequence < MAX_SEQUENCE && \
+   (CLIENT_COUNT == 1 || view(n).attachment == 1 || self.has_first_writer))
 
 /* What a node does for clients. */
 proctype Frontend(byte n) {
@@ -303,16 +340,26 @@ proctype Frontend(byte n) {
       (!self.has_first_writer || view(n).attachment == 0 || self.is_paired || BUG == READ_UNSETTLED) ->
       request.state = READ_EXECUTED;
       request.value = self.value;
+      request.is_delegated = HAS_OVERLAP && (self.is_paired || BUG == DELEGATE_UNPAIRED);
       request.is_in_doubt = self.is_in_doubt && BUG != NO_IN_DOUBT_WAIT
     }
   :: d_step {
       request.state == READ_EXECUTED && !request.is_in_doubt && has_proof(n) ->
       check_right_to_serve(n);
-      /* P2: the read is not stale, and the block changes only by the attachment's own writes. */
-      assert(!request.is_awaited || request.value >= requester.value);
-      assert(!request.is_awaited || !requester.has_observed ||
-             request.value == requester.observed_value);
-      complete_operation(n, view(n).attachment)
+      complete_read(n, view(n).attachment)
+    }
+  /* A mirror answers a client, before or after the primary has executed the read. */
+  :: d_step {
+      HAS_OVERLAP && self.kind == MEMBER && !is_primary(n) && requester.operation == READING &&
+      (self.is_paired || BUG == ANSWER_UNPAIRED) ->
+      requester.confirmed_epoch = view(n).epoch
+    }
+  /* The client has both answers. The epoch stands for the pairing id, which is more specific. */
+  :: d_step {
+      request.state == READ_EXECUTED && !request.is_in_doubt && request.is_delegated &&
+      request.is_awaited && requester.confirmed_epoch == view(n).epoch ->
+      assert(!request.is_forbidden);
+      complete_read(n, view(n).attachment)
     }
   :: d_step {
       request.state == WRITE_SENT && (has_proof(n) || BUG == NO_WRITE_PROOF) ->
@@ -320,28 +367,39 @@ proctype Frontend(byte n) {
     }
   /* Both members record the writer before its first write. */
   :: d_step {
-      CLIENT_COUNT > 1 && request.state == WRITE_PROVEN && view(n).attachment == 0 && is_connected(n) ->
+      CLIENT_COUNT > 1 && (request.state == WRITE_PROVEN || HAS_OVERLAP) && view(n).attachment == 0 &&
+      is_connected(n) ->
       self.has_first_writer = true;
       peer.has_first_writer = true
     }
   :: d_step {
-      request.state == WRITE_PROVEN && self.is_paired && !self.is_unflushed &&
-      self.sequence < MAX_SEQUENCE && (CLIENT_COUNT == 1 || view(n).attachment == 1 || self.has_first_writer) ->
-      assert(!request.is_forbidden);
+      request.state == WRITE_PROVEN && can_sequence_write ->
       request.state = WRITE_LOGGED;
-      self.previous_value = self.value;
-      self.is_unflushed = true;
-      self.is_in_doubt = true;
-      self.value = request.value;
-      self.sequence++;
-      self.can_forget_config = false;
+      log_write(n);
       if
       :: is_connected(n) -> set_transfer(peer_of(n), self.sequence, self.value, false)
       :: else
       fi
     }
+  /* A write without proof goes to the mirror first. */
   :: d_step {
-      request.state >= (BUG == NO_MIRROR_WAIT -> WRITE_LOGGED : WRITE_MIRRORED) &&
+      HAS_OVERLAP && request.state == WRITE_SENT && can_sequence_write ->
+      request.state = WRITE_FORWARDED;
+      if
+      :: is_connected(n) || BUG == ACCEPT_UNPAIRED ->
+        /* The mirror can log it at once. */
+        assert(!request.is_forbidden);
+        set_transfer(peer_of(n), self.sequence + 1, request.value, false)
+      :: else
+      fi
+    }
+  :: d_step {
+      request.state == WRITE_ACCEPTED || (request.state == WRITE_FORWARDED && BUG == LOG_BEFORE_ANSWER) ->
+      request.state = (request.state == WRITE_ACCEPTED -> WRITE_MIRRORED : WRITE_LOGGED);
+      log_write(n)
+    }
+  :: d_step {
+      (request.state == WRITE_MIRRORED || (request.state == WRITE_LOGGED && BUG == NO_MIRROR_WAIT)) &&
       (!self.is_unflushed || BUG == NO_PRIMARY_FLUSH) ->
       commit_log(n);
       complete_operation(n, view(n).attachment)
@@ -367,6 +425,9 @@ proctype Backend(byte n) {
         :: !transfers[n].is_rejoin && is_connected(n) &&
            requests[peer_of(n)].state == WRITE_LOGGED ->
           requests[peer_of(n)].state = WRITE_MIRRORED
+        :: !transfers[n].is_rejoin && is_connected(n) &&
+           requests[peer_of(n)].state == WRITE_FORWARDED ->
+          requests[peer_of(n)].state = WRITE_ACCEPTED
         :: else
         fi
       :: else

@@ -15,6 +15,9 @@
 #define READ_UNSETTLED 1
 #define NO_WRITER_FLUSH 2
 #define NO_WRITER_ON_MIRROR 3
+#define READ_FORWARDED_WRITE 4
+#define FORGET_FORWARDING_WRITER 5
+#define KEEP_FORWARDED_SEQUENCE 6
 #ifndef BUG
 #define BUG 0
 #endif
@@ -33,14 +36,20 @@ byte primary;
 bool is_paired = true;
 bool has_every_write = true; /* The primary has been that ever since it last paired. */
 
+/* A write that went to the mirror first. The primary logs it on the mirror's confirmation. */
+byte forwarded_value;      /* 0 if this pairing has none. */
+bool is_forward_confirmed; /* The confirmation is in flight. */
+bool has_unlogged_write;   /* In the primary's memory, until it logs the write or pairs again. */
+
 /* From the primary to the mirror: a write, or a change of the writer. */
-chan stream = [2] of { bit, byte };
+chan stream = [2] of { byte, byte };
 #define WRITE 0
 #define WRITER 1
+#define FORWARDED_WRITE 2
 
 byte writer = 1;
 bool is_writing;
-bool is_sequenced; /* Its write is in the primary's log, in the present pairing. */
+bool is_sequenced; /* Its write has a sequence number in the present pairing. */
 bool has_acknowledged_write;
 
 /* For the properties only: what the latest read has returned, and to whom. */
@@ -63,7 +72,9 @@ inline copy_log(target, source) {
 
 inline unpair() {
   is_paired = false;
-  is_sequenced = false;
+  is_sequenced = is_sequenced && forwarded_value != 0 && BUG == KEEP_FORWARDED_SEQUENCE;
+  forwarded_value = 0;
+  is_forward_confirmed = false;
   do
   :: len(stream) > 0 -> stream ? kind, argument
   :: else -> break
@@ -77,38 +88,63 @@ inline pair() {
   logs[0].committed_sequence = logs[0].sequence;
   logs[1].committed_sequence = logs[1].sequence;
   is_paired = true;
-  has_every_write = true
+  has_every_write = true;
+  has_unlogged_write = false
 }
 
 #define is_writer_recorded(n) \
   (logs[n].writer == writer && (durable_logs[n].writer == writer || BUG == NO_WRITER_FLUSH))
 #define may_lack_writes_of_others (!has_every_write && own.writer != 0 && own.writer != writer)
+#define is_unlogged_write_of_other (has_unlogged_write && own.writer != writer)
+/* The mirror's answer says that it has flushed the last change of the writer. */
+#define can_sequence_write                                                                     \
+  (is_paired && is_writing && !is_sequenced && forwarded_value == 0 && len(stream) < 2 &&      \
+   own.sequence < MAX_SEQUENCE && own.committed_sequence == own.sequence &&                    \
+   is_writer_recorded(primary) && (BUG == NO_WRITER_ON_MIRROR || (is_idle && is_writer_recorded(mirror))))
 
 active proctype Primary() {
   do
   /* It names the session's writer, or nobody while no write waits. */
-  :: d_step { is_paired && len(stream) < 2 && own.writer != is_writing * writer ->
+  :: d_step { is_paired && len(stream) < 2 && forwarded_value == 0 && own.writer != is_writing * writer ->
               own.writer = is_writing * writer; stream ! WRITER, own.writer }
-  :: d_step { !is_paired && has_every_write -> own.writer = 0 }
-  /* The mirror's answer says that it has flushed the last change of the writer. */
+  :: d_step { !is_paired && has_every_write && (!has_unlogged_write || BUG == FORGET_FORWARDING_WRITER) ->
+              own.writer = 0 }
   :: d_step {
-      is_paired && is_writing && !is_sequenced && own.sequence < MAX_SEQUENCE &&
-      own.committed_sequence == own.sequence && is_writer_recorded(primary) && len(stream) < 2 &&
-      (BUG == NO_WRITER_ON_MIRROR || (is_idle && is_writer_recorded(mirror))) ->
+      can_sequence_write ->
+      forwarded_value = writer;
+      has_unlogged_write = true;
+      is_sequenced = true;
+      stream ! FORWARDED_WRITE, writer
+    }
+  /* Its writer may have left meanwhile. */
+  :: d_step {
+      is_forward_confirmed ->
+      own.sequence++;
+      own.value = forwarded_value;
+      forwarded_value = 0;
+      is_forward_confirmed = false;
+      has_unlogged_write = false
+    }
+  :: d_step {
+      can_sequence_write ->
       own.sequence++;
       own.value = writer;
       is_sequenced = true;
       stream ! WRITE, writer
     }
   :: d_step {
-      is_paired && durable_logs[0].sequence == own.sequence && durable_logs[1].sequence == own.sequence ->
+      is_paired && forwarded_value == 0 && durable_logs[0].sequence == own.sequence &&
+      durable_logs[1].sequence == own.sequence ->
+      /* P1: both members hold an acknowledged write. */
+      assert(!is_sequenced || (durable_logs[0].value == writer && durable_logs[1].value == writer));
       own.committed_sequence = own.sequence;
       has_acknowledged_write = has_acknowledged_write || is_sequenced;
       is_writing = is_writing && !is_sequenced;
       is_sequenced = false
     }
   :: d_step {
-      own.committed_sequence == own.sequence && (!may_lack_writes_of_others || BUG == READ_UNSETTLED) ->
+      own.committed_sequence == own.sequence && (!may_lack_writes_of_others || BUG == READ_UNSETTLED) &&
+      (!is_unlogged_write_of_other || BUG == READ_FORWARDED_WRITE) ->
       /* What a read has returned changes only by a write of that reader or of a later writer. */
       assert(own.value == read_value || own.value >= reader);
       read_value = own.value;
@@ -133,7 +169,7 @@ active proctype Primary() {
       copy_log(durable_logs[1], own)
     }
   :: d_step { unpair() }
-  :: d_step { primary = mirror; has_every_write = false; unpair() }
+  :: d_step { primary = mirror; has_every_write = false; has_unlogged_write = false; unpair() }
   od
 }
 
@@ -143,7 +179,10 @@ active proctype Mirror() {
       !is_idle ->
       stream ? kind, argument;
       if
-      :: kind == WRITE -> logs[mirror].sequence++; logs[mirror].value = argument
+      :: kind != WRITER ->
+        logs[mirror].sequence++;
+        logs[mirror].value = argument;
+        is_forward_confirmed = kind == FORWARDED_WRITE
       :: else -> logs[mirror].writer = argument
       fi
     }
@@ -156,7 +195,7 @@ proctype Node(byte n) {
   do
   :: d_step { copy_log(durable_logs[n], logs[n]) }
   :: d_step { copy_log(logs[n], durable_logs[n]); has_every_write = has_every_write && n != primary;
-              unpair() }
+              has_unlogged_write = has_unlogged_write && n != primary; unpair() }
   /* Catch-up, from a peer that has flushed. */
   :: d_step {
       !is_paired && logs[n].sequence < logs[1 - n].sequence ->

@@ -32,9 +32,18 @@ add_model_controls(replication MACROS MAX_EPOCH=2 BUGS
 add_model_controls(replication MACROS HAS_READS=0 BUGS NO_COMPARE_AND_SWAP)
 add_model_controls(replication MACROS NODE_COUNT=2 CLIENT_COUNT=2 BUGS
                    NO_WRITE_PROOF READ_UNSETTLED FENCE_BY_LEASE_EXPIRY)
+add_model_test(replication overlap_recovery holds MAX_EPOCH=2 HAS_OVERLAP=1)
+add_model_test(replication overlap_failover holds
+               NODE_COUNT=2 MAX_EPOCH=2 CLIENT_COUNT=2 HAS_OVERLAP=1)
+add_model_test(replication overlap_cutover holds
+               MAX_EPOCH=2 MAX_WRITE_COUNT=1 CLIENT_COUNT=2 HAS_OVERLAP=1)
+add_model_controls(replication MACROS MAX_EPOCH=2 MAX_WRITE_COUNT=1 CLIENT_COUNT=2 HAS_OVERLAP=1 BUGS
+                   LOG_BEFORE_ANSWER ACCEPT_UNPAIRED REUSE_MIRROR_ANSWER ANSWER_UNPAIRED
+                   DELEGATE_UNPAIRED)
 
 add_model_test(writers departures holds)
-add_model_controls(writers BUGS READ_UNSETTLED NO_WRITER_FLUSH NO_WRITER_ON_MIRROR)
+add_model_controls(writers BUGS READ_UNSETTLED NO_WRITER_FLUSH NO_WRITER_ON_MIRROR
+                   READ_FORWARDED_WRITE FORGET_FORWARDING_WRITER KEEP_FORWARDED_SEQUENCE)
 
 add_model_test(succession old_disk holds)
 add_model_controls(succession BUGS SKIP_CONTROLLER IGNORE_MIN_NUMBER IGNORE_LOCK
