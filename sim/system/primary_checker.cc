@@ -1,6 +1,5 @@
 #include "sim/system/primary_checker.h"
 
-#include "protocol/data.pb.h"
 #include "protocol/timing.h"
 
 namespace bulkhead::sim {
@@ -14,6 +13,8 @@ PrimaryChecker::PrimaryChecker(Verdict& verdict, Zone& zone) : verdict_(verdict)
   zone.add_frame_observer([this](const SentFrame& frame) {
     if (frame.sender.role == Role::kServer && frame.receiver.role == Role::kAgent) {
       handle_reply(frame);
+    } else if (frame.sender.role == Role::kAgent && frame.receiver.role == Role::kServer) {
+      handle_sent_read(frame);
     }
   });
 }
@@ -43,12 +44,33 @@ void PrimaryChecker::handle_request(const SentFrame& frame) {
   }
 }
 
+// The mirror may answer before the read reaches the primary, so such a read begins when it is sent.
+void PrimaryChecker::handle_sent_read(const SentFrame& frame) {
+  pb::ClientMessage request;
+  if (!frame.frame.parse_into(request) || request.io().pairing_id() == 0) return;
+  const std::tuple key(frame.sender.name, VolumeId(request.volume_id()), request.request_id());
+  const auto primaries = list_primaries(VolumeId(request.volume_id()));
+  superseded_answer_counts_.erase(key);
+  if (!primaries.empty() && primaries.rbegin()->second.server->get_name() != frame.receiver.name)
+    superseded_answer_counts_[key] = 0;
+}
+
+void PrimaryChecker::count_partial_proof(const SentFrame& frame, const pb::ServerMessage& reply) {
+  const auto found = superseded_answer_counts_.find(
+      {frame.receiver.name, VolumeId(reply.volume_id()), reply.request_id()});
+  if (found == superseded_answer_counts_.end() || ++found->second < 2) return;
+  verdict_.report("superseded_read", "volume {}: both members of a replaced pair have answered",
+                  reply.volume_id());
+}
+
 void PrimaryChecker::handle_reply(const SentFrame& frame) {
   pb::ServerMessage reply;
   if (!frame.frame.parse_into(reply)) return;
   if (reply.has_opened()) check_leases(VolumeId(reply.volume_id()));
   const auto read = superseded_reads_.extract(
       {frame.connection_id, VolumeId(reply.volume_id()), reply.session_id(), reply.request_id()});
+  if (reply.io().is_unproven() || reply.is_pairing_current())
+    return count_partial_proof(frame, reply);
   if (!read || !reply.has_io()) return;
   // The role may have returned to this server since.
   for (const auto& [epoch, primary] : list_primaries(VolumeId(reply.volume_id()))) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <tuple>
 
+#include "protocol/data.pb.h"
 #include "sim/system/zone.h"
 
 namespace bulkhead::sim {
@@ -26,6 +27,8 @@ class PrimaryChecker {
   [[nodiscard]] std::map<Epoch, Primary> list_primaries(VolumeId id) const;
 
   void handle_request(const SentFrame& frame);
+  void handle_sent_read(const SentFrame& frame);
+  void count_partial_proof(const SentFrame& frame, const pb::ServerMessage& reply);
   void handle_reply(const SentFrame& frame);
   void check_leases(VolumeId id);
 
@@ -33,6 +36,9 @@ class PrimaryChecker {
   Zone& zone_;
   // Reads that reached a server when another was the primary of a later epoch, and that epoch.
   std::map<RequestKey, Epoch> superseded_reads_;
+  // Reads whose clients ask the mirror, and that were sent when another server was the primary of a
+  // later epoch: by agent, volume and request, how many of the two answers have been sent.
+  std::map<std::tuple<std::string, VolumeId, std::uint64_t>, int> superseded_answer_counts_;
 };
 
 }  // namespace bulkhead::sim

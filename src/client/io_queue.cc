@@ -325,7 +325,7 @@ void IoQueue::suspend_write(std::uint64_t request_id) {
   found->second->is_suspended = true;
 }
 
-void IoQueue::resume_write(std::uint64_t request_id) {
+void IoQueue::requeue_request(std::uint64_t request_id) {
   const auto found = in_flight_by_id_.find(request_id);
   if (found == in_flight_by_id_.end()) return;
   requeue_operation(found->second);

@@ -38,6 +38,7 @@ class IoQueue {
     bool is_probe = false;
     std::uint64_t claim_unix_nanoseconds = 0;
     Duration throttled_wait{};
+    std::uint64_t pairing_id = 0;
   };
 
   // Operations hold plaintext. Only the payloads of requests and replies pass through `cipher`.
@@ -69,9 +70,9 @@ class IoQueue {
   // if the reply does not match it.
   [[nodiscard]] bool handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
                                   const Buffer& payload);
-  // See ServerMessage.write_suspended and write_resumed. Both ignore any other `request_id`.
+  // These ignore a `request_id` that is not in flight. See ServerMessage.write_suspended.
   void suspend_write(std::uint64_t request_id);
-  void resume_write(std::uint64_t request_id);
+  void requeue_request(std::uint64_t request_id);
   // The requests in flight will get no reply: queues them again, ahead of the others.
   void requeue_in_flight();
   void fail_all(const Status& status);
@@ -89,6 +90,9 @@ class IoQueue {
 
   [[nodiscard]] bool is_empty() const { return operation_count_ == 0; }
   [[nodiscard]] std::ptrdiff_t get_in_flight_count() const { return std::ssize(in_flight_); }
+  [[nodiscard]] bool is_in_flight(std::uint64_t request_id) const {
+    return in_flight_by_id_.contains(request_id);
+  }
   [[nodiscard]] std::size_t get_unsent_count() const {
     return operation_count_ - in_flight_.size();
   }

@@ -75,7 +75,16 @@ void MemberRoute::send_io(std::uint64_t request_id, IoQueue::Request io) {
   request.set_throttled_microseconds(io.throttled_wait / std::chrono::microseconds(1));
   request.set_snapshot_id(io.snapshot_id);
   request.set_snapshot_client_id(io.snapshot_client_id);
+  request.set_pairing_id(io.pairing_id);
   link_->send(message, std::move(io.payload));
+}
+
+void MemberRoute::send_pairing_check(std::uint64_t request_id, pb::PairingCheck check) {
+  pb::ClientMessage message;
+  message.set_volume_id(volume_id_);
+  message.set_request_id(request_id);
+  *message.mutable_pairing_check() = std::move(check);
+  link_->send(message);
 }
 
 pb::ClientMessage MemberRoute::make_session_message() const {

@@ -27,6 +27,7 @@ class MemberRoute {
   void send_open(pb::Open open);
   void send_watch(pb::Watch watch);
   void send_io(std::uint64_t request_id, IoQueue::Request io);
+  void send_pairing_check(std::uint64_t request_id, pb::PairingCheck check);
   void accept_writer_number(std::uint64_t number);
   void pass_barrier_check(std::uint64_t number);
   // Ends the session or the watch, and tells the node.

@@ -63,10 +63,14 @@ void NodeLink::subscribe(VolumeId volume_id, Subscriber& subscriber) {
 void NodeLink::add_waiter() {
   if (++waiter_count_ > 1) return;
   if (connection_ == nullptr) {
-    if (!reconnect_timer_.is_pending()) connect();
+    connect_once();
   } else if (!silence_timer_.is_pending()) {
     start_silence_timer(kSilenceInterval);
   }
+}
+
+void NodeLink::connect_once() {
+  if (connection_ == nullptr && !reconnect_timer_.is_pending()) connect();
 }
 
 void NodeLink::send(const pb::ClientMessage& message, Buffer payload) {

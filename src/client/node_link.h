@@ -48,6 +48,12 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
 
   // Checks once that the node is alive, as a waiter would.
   void check_liveness();
+  // Makes one attempt to connect, unless there is a connection or an attempt has just failed.
+  void connect_once();
+  // Whether a message would leave at once, to a node that answers.
+  [[nodiscard]] bool is_responsive() const {
+    return is_ready_ && !is_suspect_ && connection_->get_unsent_bytes() < kMaxResponsiveBacklog;
+  }
 
   // Whether data has queued up on this link for seconds, while `other` carries it many times as
   // fast. That tells a bad path from a full link of this host. It may start a measurement on
@@ -69,6 +75,8 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   }
 
  private:
+  static constexpr std::size_t kMaxResponsiveBacklog = 64 * kKiB;
+
   enum class Silence { kNone, kPinged, kOverdue };
 
   void connect();

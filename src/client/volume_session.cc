@@ -403,7 +403,7 @@ void VolumeSession::advance_primary() {
       auto request = queue_.start_next(context_.last_request_id + 1, may_write);
       if (!request) break;
       if (group_ != nullptr) prepare_segment_request(*request);
-      primary_->send_io(++context_.last_request_id, *std::move(request));
+      send_request(*std::move(request));
     }
   } else if (is_primary_refusing_) {
     send_watch(*primary_, /*requests_takeover=*/false);
@@ -415,6 +415,15 @@ void VolumeSession::advance_primary() {
                           context_.runtime.get_time() > claim_pushed_at_ + kMaxClaimAge;
     primary_->send_open(make_open());
   }
+}
+
+void VolumeSession::send_request(IoQueue::Request request) {
+  const std::uint64_t request_id = ++context_.last_request_id;
+  if (read_prover_.should_prove(request) && is_mirror_routable()) {
+    read_prover_.start_proof(request_id, request, get_mirror_route(),
+                             attachment_.config.attachment_number());
+  }
+  primary_->send_io(request_id, std::move(request));
 }
 
 bool VolumeSession::admit_segment_request(bool may_write) {
@@ -489,10 +498,14 @@ bool VolumeSession::is_mirror_routable() const {
   return attachment_.config.mirror().address() != attachment_.config.primary().address();
 }
 
+MemberRoute& VolumeSession::get_mirror_route() {
+  if (mirror_ == nullptr) mirror_ = create_route(attachment_.config.mirror());
+  return *mirror_;
+}
+
 void VolumeSession::advance_mirror() {
   if (!needs_mirror_watch() || !is_mirror_routable()) return;
-  if (mirror_ == nullptr) mirror_ = create_route(attachment_.config.mirror());
-  mirror_->set_waiting(true);
+  get_mirror_route().set_waiting(true);
   send_watch(*mirror_, should_request_takeover());
 }
 
@@ -669,6 +682,11 @@ void VolumeSession::handle_message(NodeLink& link, const pb::ServerMessage& mess
                                    const Buffer& payload) {
   if (message.has_io() || message.has_write_suspended() || message.has_write_resumed()) {
     if (primary_ != nullptr && &primary_->get_link() == &link) handle_io_reply(message, payload);
+  } else if (message.has_is_pairing_current()) {
+    if (const auto reply = read_prover_.handle_answer(message);
+        reply && queue_.is_in_flight(message.request_id())) {
+      handle_io_reply(reply->message, reply->payload);
+    }
   } else if (message.has_relay_request()) {
     if (&get_route(link) == primary_.get()) handle_relay_request();
   } else {
@@ -681,7 +699,8 @@ void VolumeSession::handle_io_reply(const pb::ServerMessage& message, const Buff
   if (primary_->get_state() != State::kOpen) return;
   idle_check_count_ = 0;
   if (message.has_write_suspended()) return queue_.suspend_write(message.request_id());
-  if (message.has_write_resumed()) return queue_.resume_write(message.request_id());
+  if (message.has_write_resumed()) return queue_.requeue_request(message.request_id());
+  if (!read_prover_.admit_reply(message, payload)) return;
   acknowledged_sequence_ = std::max(acknowledged_sequence_, Sequence(message.io().sequence()));
   const std::uint64_t write_count = queue_.get_answered_write_count();
   const bool is_valid = queue_.handle_reply(message.request_id(), message.io(), payload);

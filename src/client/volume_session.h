@@ -7,6 +7,7 @@
 #include "client/io_queue.h"
 #include "client/member_route.h"
 #include "client/progress_tracker.h"
+#include "client/read_prover.h"
 #include "client/relay_forwarder.h"
 #include "client/segment_group.h"
 #include "client/takeover_schedule.h"
@@ -107,6 +108,8 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   void check_epoch_if_due();
   bool admit_segment_request(bool may_write);
   void prepare_segment_request(IoQueue::Request& request);
+  void send_request(IoQueue::Request request);
+  MemberRoute& get_mirror_route();
   void advance_mirror();
   void send_watch(MemberRoute& route, bool requests_takeover);
   bool should_request_takeover();
@@ -150,6 +153,7 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   VolumeHandlers handlers_;
   SegmentGroup* group_;
   IoQueue queue_;
+  ReadProver read_prover_{context_.runtime, queue_, [this] { advance(); }};
   std::uint64_t writer_id_;
   std::uint64_t writer_number_ = 0;
   Sequence acknowledged_sequence_;

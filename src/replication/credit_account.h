@@ -11,6 +11,7 @@
 
 #include "common/types.h"
 #include "io/runtime.h"
+#include "protocol/credit.pb.h"
 
 namespace bulkhead {
 
@@ -102,6 +103,8 @@ struct PairCredits {
     std::uint64_t recent_debit_bytes = 0;                   // Since the last review.
     std::optional<std::uint64_t> shrink_target_bytes = {};  // Of the last request, if it shrank.
     std::uint64_t needed_bytes = 0;                         // Of the last request.
+    // Of the primary, which serves it after the forwarded writes, as the mirror would.
+    std::optional<pb::CreditRequest> deferred_request = {};
     Time requested_at = Time::min();
     // Until `retry_at`, the member is asked only for less than it has refused.
     std::uint64_t refused_bytes = 0;

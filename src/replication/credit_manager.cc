@@ -145,12 +145,26 @@ void CreditManager::send_request(Replica& replica, Member& member, pb::CreditReq
                                                     : std::nullopt);
   member.needed_bytes = request.needed_bytes();
   request.set_is_for_pins(member.is_for_pins);
-  if (!member.is_mirror) return serve_request(replica, request);
+  if (!member.is_mirror) {
+    if (replica.get_progress().forwarded_writes.empty() ||
+        is_bug_injected("shrink_before_forwarded_write")) {
+      return serve_request(replica, request);
+    }
+    member.deferred_request = std::move(request);
+    return;
+  }
   ++request_count_;
   if (request.needed_bytes() > 0) ++awaited_request_count_;
   pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
   *message.mutable_credit_request() = std::move(request);
   send_to_peer_(replica, message);
+}
+
+void CreditManager::serve_deferred_requests(Replica& replica) {
+  for (Member& member : replica.get_progress().credits.members) {
+    if (member.deferred_request)
+      serve_request(replica, *std::exchange(member.deferred_request, std::nullopt));
+  }
 }
 
 void CreditManager::handle_message(Replica& replica, const pb::PeerMessage& message) {

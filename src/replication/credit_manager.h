@@ -26,6 +26,8 @@ class CreditManager {
   void debit_write(Replica& replica, Sequence sequence, ByteRange range, bool is_trim);
   // Call after a write. Asks for more before a credit runs out.
   void request_ahead(Replica& replica);
+  // Call once the primary has logged its forwarded writes.
+  void serve_deferred_requests(Replica& replica);
   static void begin_snapshot_record(Replica& replica, const pb::SnapshotRecord& record);
   // While it stays the same, can_write() need not be asked again for a write that it has refused.
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }

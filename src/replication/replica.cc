@@ -340,6 +340,7 @@ bool Replica::pair() {
   needs_sync_ = false;
   has_paired_ = true;
   has_every_write_ = is_primary();
+  forwarded_ranges_.clear();
   has_last_paired_as_primary_ = is_primary();
   const bool is_changed = record_.writer_id() != 0 || !record_.has_writer_id();
   record_.set_writer_id(0);
@@ -389,6 +390,17 @@ void Replica::finish_confirmation(std::uint64_t number) {
   BULKHEAD_CHECK(is_primary() && is_paired(), "pair {:016x}", id_);
   pairing_.is_confirmation_pending = false;
   received_confirmation_ = number;
+}
+
+void Replica::add_forwarded_write(ForwardedWrite write) {
+  BULKHEAD_CHECK(is_primary() && is_paired() && !is_confirmation_pending(), "pair {:016x}", id_);
+  forwarded_ranges_.push_back(write.range);
+  pairing_.progress.forwarded_writes.push_back(std::move(write));
+}
+
+void Replica::clear_forwarded_writes() {
+  forwarded_ranges_.clear();
+  pairing_.progress.forwarded_writes.clear();
 }
 
 Sequence Replica::find_uncommitted_write(ByteRange range) const {

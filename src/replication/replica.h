@@ -44,6 +44,12 @@ class WriteObserver {
   ~WriteObserver() = default;
 };
 
+// A write that the primary has sent to the mirror, and logs on the next confirmation.
+struct ForwardedWrite {
+  ByteRange range;
+  Buffer data;
+};
+
 // The primary's view of the write stream of one pairing.
 struct StreamProgress {
   Sequence local_durable_sequence;
@@ -62,6 +68,7 @@ struct StreamProgress {
   std::pair<Sequence, std::uint64_t> mirror_position;
   bool is_mirror_stalled = false;  // That has lasted long, and the mirror's disk is the cause.
   PairCredits credits;
+  std::vector<ForwardedWrite> forwarded_writes;  // They follow the last sequence number.
 };
 
 // The last sync request that the mirror has accepted, as far as this member knows.
@@ -259,7 +266,7 @@ class Replica {
   // Its disk would not survive a restart, so it takes no more writes. It can still be copied.
   void mark_volatile() { is_volatile_ = true; }
   [[nodiscard]] bool has_paired_since_start() const { return has_paired_; }
-  // Whether it has been the primary ever since it last paired.
+  // Whether it has been the primary ever since it last paired. It may still lack forwarded writes.
   [[nodiscard]] bool has_every_write() const { return has_every_write_; }
   [[nodiscard]] bool is_sync_due(Time now) const;
   // Postpones the next sync until there is news or the retry interval has passed.
@@ -283,6 +290,20 @@ class Replica {
   // Returns the request's number.
   std::uint64_t begin_confirmation();
   void finish_confirmation(std::uint64_t number);
+
+  // The number of the last write that is logged, or forwarded in this pairing.
+  [[nodiscard]] Sequence get_last_assigned_sequence() const {
+    return stored_.last_sequence + pairing_.progress.forwarded_writes.size();
+  }
+  // Whether the mirror may hold a forwarded write that this replica lacks. That outlasts a pairing.
+  [[nodiscard]] bool may_lack_forwarded_writes() const { return !forwarded_ranges_.empty(); }
+  [[nodiscard]] bool may_lack_forwarded_write(ByteRange range) const {
+    return std::ranges::any_of(forwarded_ranges_,
+                               [&](ByteRange forwarded) { return forwarded.overlaps(range); });
+  }
+  void add_forwarded_write(ForwardedWrite write);
+  // Call once the caller has logged them all.
+  void clear_forwarded_writes();
 
   // A session ends when this grows, so that the client sends its unacknowledged writes again.
   [[nodiscard]] std::uint64_t get_session_generation() const { return session_generation_; }
@@ -395,6 +416,7 @@ class Replica {
 
   std::uint64_t requested_confirmation_ = 0;
   std::uint64_t received_confirmation_ = 0;
+  std::vector<ByteRange> forwarded_ranges_;
   std::uint64_t session_generation_ = 0;
   ReplicaLoad load_;
   std::vector<WriteObserver*> write_observers_;

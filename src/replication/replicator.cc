@@ -10,6 +10,19 @@ namespace {
 constexpr Duration kActivityInterval = std::chrono::milliseconds(50);
 // A mirror whose disk is slow counts as lost once it has answered nothing for this long.
 constexpr Duration kMirrorStallTimeout = std::chrono::seconds(3);
+// Of the writes that one confirmation covers. Its answer waits for their transfer.
+constexpr std::size_t kMaxForwardedWriteCount = 32;
+constexpr std::uint64_t kMaxForwardedBytes = kChunkSize;
+
+bool has_room_in_stream(const Replica& replica) {
+  const std::uint64_t size =
+      std::min(replica.get_writable_size(), replica.get_config().size_bytes());
+  const std::size_t uncommitted_count = replica.get_stored().uncommitted_writes.size() +
+                                        replica.get_progress().forwarded_writes.size();
+  return replica.is_paired() && replica.get_link()->get_state() == PeerLink::State::kUp &&
+         uncommitted_count < get_uncommitted_write_limit(size) &&
+         !replica.get_load().write_limit.is_blocked();
+}
 
 bool is_attachment_current(const Replica& replica, std::uint64_t attachment_number) {
   return attachment_number >= replica.get_config().attachment_number();
@@ -51,11 +64,19 @@ std::shared_ptr<IoFlow> Replicator::open_flow(const Replica& replica) {
 }
 
 bool Replicator::can_submit_write(const Replica& replica) {
-  const std::uint64_t size =
-      std::min(replica.get_writable_size(), replica.get_config().size_bytes());
-  return replica.is_paired() && replica.get_link()->get_state() == PeerLink::State::kUp &&
-         replica.get_stored().uncommitted_writes.size() < get_uncommitted_write_limit(size) &&
-         !replica.get_load().write_limit.is_blocked();
+  return has_room_in_stream(replica) && replica.get_progress().forwarded_writes.empty();
+}
+
+// A pin credit is spent when its write is submitted, and a repair of an inherited mark needs a
+// moment without forwarded writes.
+bool Replicator::can_forward_write(const Replica& replica, ByteRange range) const {
+  const std::vector<ForwardedWrite>& writes = replica.get_progress().forwarded_writes;
+  std::uint64_t byte_count = range.length;
+  for (const ForwardedWrite& write : writes) byte_count += write.range.length;
+  return has_room_in_stream(replica) && !replica.is_confirmation_pending() &&
+         writes.size() < kMaxForwardedWriteCount && byte_count <= kMaxForwardedBytes &&
+         !replica.has_inherited_marks() &&
+         store_.compute_newly_pinned_bytes(replica.get_id(), range) == 0;
 }
 
 bool Replicator::has_space_for_write(Replica& replica, ByteRange range, bool is_trim) {
@@ -65,9 +86,9 @@ bool Replicator::has_space_for_write(Replica& replica, ByteRange range, bool is_
 }
 
 pb::PeerMessage Replicator::make_next_write(Replica& replica) {
-  BULKHEAD_CHECK(replica.is_primary() && can_submit_write(replica), "pair {:016x}",
+  BULKHEAD_CHECK(replica.is_primary() && has_room_in_stream(replica), "pair {:016x}",
                  replica.get_id());
-  const Sequence sequence = replica.get_stored().last_sequence + 1;
+  const Sequence sequence = replica.get_last_assigned_sequence() + 1;
   pb::PeerMessage message = make_peer_message(replica.get_id(), replica.get_pairing_id());
   pb::ReplicatedWrite& write = *message.mutable_write();
   write.set_sequence(sequence);
@@ -78,7 +99,7 @@ pb::PeerMessage Replicator::make_next_write(Replica& replica) {
   return message;
 }
 
-Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data) {
+Sequence Replicator::send_write(Replica& replica, ByteRange range, const Buffer& data) {
   pb::PeerMessage message = make_next_write(replica);
   pb::ReplicatedWrite& write = *message.mutable_write();
   write.set_offset(range.offset);
@@ -87,13 +108,44 @@ Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data
   space_.consume_grant(replica, write.pinned_bytes());
   credits_.debit_write(replica, Sequence(write.sequence()), range, /*is_trim=*/data.empty());
   send_to_mirror(replica, message, data);
-  replicas_.append_write(replica, range, std::move(data));
-  credits_.request_ahead(replica);
-  add_to_flush_batch(replica);
   return Sequence(write.sequence());
 }
 
+Sequence Replicator::submit_write(Replica& replica, ByteRange range, Buffer data) {
+  BULKHEAD_CHECK(can_submit_write(replica), "pair {:016x}", replica.get_id());
+  const Sequence sequence = send_write(replica, range, data);
+  replicas_.append_write(replica, range, std::move(data));
+  credits_.request_ahead(replica);
+  add_to_flush_batch(replica);
+  return sequence;
+}
+
+// A mirror that refuses a write leaves the pairing, so its next confirmation shows that it has all.
+Sequence Replicator::forward_write(Replica& replica, ByteRange range, Buffer data) {
+  const Sequence sequence = send_write(replica, range, data);
+  replica.add_forwarded_write({range, std::move(data)});
+  return sequence;
+}
+
+bool Replicator::log_forwarded_writes(Replica& replica) {
+  if (replica.get_progress().forwarded_writes.empty()) return true;
+  for (ForwardedWrite& write : replica.get_progress().forwarded_writes) {
+    // A fetched snapshot may have begun to share the write's rows.
+    if (!replicas_.get_space().make_room_for_write(replica, write.range, /*is_trim=*/false)) {
+      replicas_.unpair_replica(replica);
+      return false;
+    }
+    replicas_.append_write(replica, write.range, std::move(write.data));
+  }
+  replica.clear_forwarded_writes();
+  credits_.serve_deferred_requests(replica);
+  credits_.request_ahead(replica);
+  add_to_flush_batch(replica);
+  return true;
+}
+
 void Replicator::submit_snapshot_record(Replica& replica, pb::SnapshotRecord record) {
+  BULKHEAD_CHECK(can_submit_write(replica), "pair {:016x}", replica.get_id());
   pb::PeerMessage message = make_next_write(replica);
   record.set_sequence(message.write().sequence());
   *message.mutable_write()->mutable_snapshot_record() = record;
@@ -111,7 +163,10 @@ void Replicator::request_confirmation(Replica& replica) {
 // Earlier writes precede the change in each member's log, so neither waits for them.
 bool Replicator::record_writer(Replica& replica, std::uint64_t writer_id) {
   if (!replica.is_paired()) {
-    if (writer_id == 0 && replica.has_every_write()) replicas_.set_writer(replica, 0);
+    if (writer_id == 0 && replica.has_every_write() &&
+        (!replica.may_lack_forwarded_writes() || is_bug_injected("forget_forwarding_writer"))) {
+      replicas_.set_writer(replica, 0);
+    }
     return false;
   }
   StreamProgress& progress = replica.get_progress();
@@ -250,7 +305,7 @@ void Replicator::handle_mirror_message(const pb::PeerMessage& message) {
   if (replica == nullptr || !replica->is_paired() || !replica->is_primary()) return;
   if (message.has_confirmed_number()) {
     replica->finish_confirmation(message.confirmed_number());
-    on_progress_(*replica);
+    if (log_forwarded_writes(*replica)) on_progress_(*replica);
   } else if (message.has_space_grant()) {
     space_.handle_message(*replica, message);
   } else if (message.has_credit_reply()) {

@@ -31,6 +31,11 @@ class Replicator {
   // The write may be acknowledged once the committed sequence reaches the returned number. Empty
   // `data` zeroes the range. Requires has_space_for_write().
   Sequence submit_write(Replica& replica, ByteRange range, Buffer data);
+  // Like submit_write(), for a write without proof of the primary's role. Only the mirror gets it
+  // now, and request_confirmation() must follow in the same turn. The primary logs it on the
+  // answer. If the pairing ends first, the returned number is void. Requires can_forward_write().
+  Sequence forward_write(Replica& replica, ByteRange range, Buffer data);
+  [[nodiscard]] bool can_forward_write(const Replica& replica, ByteRange range) const;
   // Gives `record` the next sequence number. Every earlier write is committed.
   void submit_snapshot_record(Replica& replica, pb::SnapshotRecord record);
   // Does nothing if a confirmation is pending or the replica is not paired.
@@ -52,6 +57,9 @@ class Replicator {
 
  private:
   pb::PeerMessage make_next_write(Replica& replica);
+  Sequence send_write(Replica& replica, ByteRange range, const Buffer& data);
+  // Returns false if it has ended the pairing instead.
+  bool log_forwarded_writes(Replica& replica);
   void send_confirmation(Replica& replica, std::optional<std::uint64_t> writer_id);
   void handle_confirmation(Replica& replica, const pb::Confirmation& confirmation);
   void send_to_mirror(Replica& replica, const pb::PeerMessage& message, Buffer payload);

@@ -72,6 +72,8 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
       return handle_open(client_id, request);
     case pb::ClientMessage::kWatch:
       return handle_watch(client_id, request);
+    case pb::ClientMessage::kPairingCheck:
+      return answer_pairing_check(connection, request);
     case pb::ClientMessage::kRelease:
       remove_watch(client_id, PairId(request.volume_id()));
       if (SessionMap* sessions = find_session_map(client_id, request))
@@ -92,6 +94,19 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
     case pb::ClientMessage::BODY_NOT_SET:
       return close_connection(client_id);
   }
+}
+
+// The same conditions as for the primary's confirmation.
+void ClientService::answer_pairing_check(Connection& connection, const pb::ClientMessage& request) {
+  const pb::PairingCheck& check = request.pairing_check();
+  const Replica* replica =
+      context_.replicas.find_pairing(PairId(request.volume_id()), check.pairing_id());
+  pb::ServerMessage reply = make_reply(request);
+  reply.set_is_pairing_current(
+      (replica != nullptr && replica->is_paired() && !replica->is_primary() &&
+       check.attachment_number() >= replica->get_config().attachment_number()) ||
+      is_bug_injected("confirm_any_pairing"));
+  connection.send(reply);
 }
 
 Replica* ClientService::find_member(PairId id) {

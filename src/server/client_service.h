@@ -67,6 +67,7 @@ class ClientService {
   void record_last_writer(Replica& replica, const pb::Open& open);
   void handle_frame(ClientId client_id, Frame frame);
   void handle_open(ClientId client_id, const pb::ClientMessage& request);
+  void answer_pairing_check(Connection& connection, const pb::ClientMessage& request);
   void handle_watch(ClientId client_id, const pb::ClientMessage& request);
   void propose_takeover(const Watch& watch);
   void repeat_takeover_proposals();

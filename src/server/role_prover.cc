@@ -47,10 +47,26 @@ std::uint64_t RoleProver::reserve_confirmation(const Replica& replica) {
   return needed_confirmation_;
 }
 
+bool RoleProver::is_confirmation_due(const Replica& replica) const {
+  return replica.get_received_confirmation() < needed_confirmation_ && !batch_timer_.is_pending();
+}
+
 void RoleProver::request_confirmation(Replica& replica) {
-  if (replica.get_received_confirmation() < needed_confirmation_ && !batch_timer_.is_pending()) {
-    context_.replicator.request_confirmation(replica);
-  }
+  if (is_confirmation_due(replica)) context_.replicator.request_confirmation(replica);
+}
+
+// A lease proves a request without any message.
+bool RoleProver::is_overlap_enabled() const {
+  return context_.lease_source.get_feature_level() >= FeatureLevel::kLevel4 &&
+         !context_.trusts_lease_clock;
+}
+
+bool RoleProver::can_forward_writes(const Replica& replica) const {
+  return is_confirmation_due(replica) && is_overlap_enabled();
+}
+
+std::uint64_t RoleProver::find_provable_pairing(const Replica& replica) const {
+  return replica.is_paired() && is_overlap_enabled() ? replica.get_pairing_id() : 0;
 }
 
 bool RoleProver::check_read(Replica& replica, const Challenge& challenge, Time now) {

@@ -36,11 +36,18 @@ class RoleProver {
   // Asks the mirror on behalf of all requests that have started, unless it has been asked already.
   void request_confirmation(Replica& replica);
 
+  // Whether request_confirmation() would ask now, so that writes without proof may precede that.
+  [[nodiscard]] bool can_forward_writes(const Replica& replica) const;
+  // The pairing in which a client may prove its own reads, or 0. See IoRequest.pairing_id.
+  [[nodiscard]] std::uint64_t find_provable_pairing(const Replica& replica) const;
+
   // If these return false, they have asked for what is missing.
   bool check_read(Replica& replica, const Challenge& challenge, Time now);
   bool check_write(Replica& replica, const Challenge& challenge, Time now);
 
  private:
+  [[nodiscard]] bool is_confirmation_due(const Replica& replica) const;
+  [[nodiscard]] bool is_overlap_enabled() const;
   // Returns the number of the next confirmation, and has it requested unless the lease suffices.
   std::uint64_t reserve_confirmation(const Replica& replica);
   bool check_lease_or_confirmation(Replica& replica, const Challenge& challenge, Time now);

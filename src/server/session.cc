@@ -40,7 +40,8 @@ Session::Session(SessionContext& context, Replica& replica, Connection& connecti
       secret_(open.attachment_secret()),
       role_(find_client_role(replica.get_config(), secret_)),
       config_version_(replica.get_config().version()),
-      inherited_sequence_(replica.get_stored().last_sequence),
+      inherited_sequence_(replica.get_last_assigned_sequence()),
+      first_pairing_id_(replica.get_pairing_id()),
       volume_flow_(context.replicator.get_flow(replica)),
       flow_(role_ == ClientRole::kHolder ? volume_flow_ : context.replicator.open_flow(replica)),
       totals_(context.activity.get_totals(pair_id_)),
@@ -94,6 +95,7 @@ Status Session::submit_request(Replica& replica, std::uint64_t request_id, const
                   .arrived_at = context_.runtime.get_time(),
                   .is_base_read = io.is_base_read(),
                   .is_probe = io.is_probe() && io.kind() == pb::IoRequest::BLOCK_STATUS,
+                  .pairing_id = io.pairing_id(),
                   .barrier_check_number = context_.last_barrier_check_number + 1,
                   .cut = {SnapshotId(io.snapshot_id()), io.snapshot_client_id()}};
   if (!pb::IoRequest::Kind_IsValid(io.kind()) ||
@@ -223,7 +225,7 @@ bool Session::has_space_for(Replica& replica, const Request& write) {
 
 // A neighbor's write waits for all that precedes it in the log, so a constrained volume's large
 // write enters the log one chunk at a time.
-bool Session::try_sequence_write(Replica& replica, Time now) {
+bool Session::try_sequence_write(Replica& replica, Time now, bool is_proven) {
   Request& next = unsequenced_writes_.front();
   if (std::exchange(next.is_stalled, false)) {
     stalled_bytes_ -= next.get_transfer_size();
@@ -268,8 +270,52 @@ bool Session::try_sequence_write(Replica& replica, Time now) {
   }
   Request& write = sequenced_writes_.back();
   write.ticket = std::move(ticket);
-  write.sequence = context_.replicator.submit_write(replica, range, std::exchange(write.data, {}));
+  if (is_proven) {
+    write.sequence =
+        context_.replicator.submit_write(replica, range, std::exchange(write.data, {}));
+    return true;
+  }
+  write.sequence = context_.replicator.forward_write(replica, range, write.data);
+  forwarding_pairing_id_ = replica.get_pairing_id();
+  ++forwarded_count_;
   return true;
+}
+
+// The mirror refuses a fenced client's write, so it may get one before the proof. A client's cut
+// would be logged here first.
+void Session::forward_writes(Replica& replica, Time now) {
+  const auto can_forward = [&](const Request& write) {
+    return write.data.size() == write.range.length && !write.data.empty() &&
+           write.cut.snapshot_id == 0 &&
+           sequence_snapshot_records(context_.runtime, context_.replicator, replica) &&
+           context_.replicator.can_forward_write(replica, write.range);
+  };
+  while (!unsequenced_writes_.empty() && can_forward(unsequenced_writes_.front())) {
+    if (!try_sequence_write(replica, now, /*is_proven=*/false)) break;
+  }
+  prover_.request_confirmation(replica);
+}
+
+// A rejoin may or may not bring the writes of an ended pairing. They are sequenced again, like the
+// writes that a client resends.
+void Session::update_forwarded_writes(const Replica& replica) {
+  if (replica.get_pairing_id() != forwarding_pairing_id_ &&
+      !is_bug_injected("keep_forwarded_sequence")) {
+    for (; forwarded_count_ > 0; --forwarded_count_, sequenced_writes_.pop_back()) {
+      sequenced_writes_.back().ticket = {};
+      unsequenced_writes_.push_front(std::move(sequenced_writes_.back()));
+    }
+  } else if (replica.get_progress().forwarded_writes.empty()) {
+    for (; forwarded_count_ > 0; --forwarded_count_)
+      sequenced_writes_[sequenced_writes_.size() - forwarded_count_].data = {};
+  }
+}
+
+// Requires a paired replica. A later pairing has begun with every write committed, and may lack the
+// forwarded ones.
+bool Session::has_committed_earlier_writes(const Replica& replica) const {
+  return replica.get_stored().committed_sequence >= inherited_sequence_ ||
+         replica.get_pairing_id() != first_pairing_id_;
 }
 
 void Session::advance(Replica& replica) {
@@ -297,6 +343,7 @@ void Session::start_requests(Replica& replica, Time now) {
     return true;
   });
   start_admitted_reads(replica, now);
+  if (forwarded_count_ > 0) update_forwarded_writes(replica);
   while (!sequenced_writes_.empty() &&
          sequenced_writes_.front().sequence <= replica.get_stored().committed_sequence) {
     Request& write = sequenced_writes_.front();
@@ -310,19 +357,21 @@ void Session::start_requests(Replica& replica, Time now) {
     sort_oversized_writes(replica);
   const bool is_writer_established = role_ == ClientRole::kHolder && establish_writer(replica);
   if (replica.is_degraded() && !replica.is_paired()) suspend_stalled_writes();
-  if (unsequenced_writes_.empty()) return;
+  // A write follows the commit of earlier sessions' writes, so that those cannot pile up in memory.
+  if (unsequenced_writes_.empty() || !is_writer_established || !replica.is_paired() ||
+      !has_committed_earlier_writes(replica)) {
+    return;
+  }
+  BULKHEAD_CHECK(replica.get_record().writer_id() == writer_id_ && replica.has_every_write() &&
+                     !claim_.is_superseded(replica),
+                 "pair {:016x}: writer {:016x} is not the recorded one", pair_id_, writer_id_);
   now = context_.runtime.get_time();  // A lease must be checked against the present.
   // A write needs proof too: once it is logged, a rejoin applies it even if its client is fenced.
-  // It follows the commit of earlier sessions' writes, so that those cannot pile up in memory.
-  while (!unsequenced_writes_.empty() && is_writer_established &&
-         Replicator::can_submit_write(replica) &&
-         replica.get_stored().committed_sequence >= inherited_sequence_ &&
+  while (!unsequenced_writes_.empty() && Replicator::can_submit_write(replica) &&
          prover_.check_write(replica, unsequenced_writes_.front().challenge, now)) {
-    BULKHEAD_CHECK(replica.get_record().writer_id() == writer_id_ && replica.has_every_write() &&
-                       !claim_.is_superseded(replica),
-                   "pair {:016x}: writer {:016x} is not the recorded one", pair_id_, writer_id_);
-    if (!try_sequence_write(replica, now)) return;
+    if (!try_sequence_write(replica, now, /*is_proven=*/true)) return;
   }
+  if (prover_.can_forward_writes(replica)) forward_writes(replica, now);
 }
 
 bool Session::establish_writer(Replica& replica) {
@@ -348,7 +397,7 @@ bool Session::establish_writer(Replica& replica) {
   if (!context_.replicator.record_writer(replica, is_writer ? writer_id_ : 0)) return false;
   // The offer tells the client of every earlier writer's writes, which makes it a witness.
   const Sequence committed_sequence = replica.get_stored().committed_sequence;
-  if (committed_sequence < inherited_sequence_) return claim_.is_accepted();
+  if (!has_committed_earlier_writes(replica)) return claim_.is_accepted();
   if (const std::optional<std::uint64_t> number = claim_.take_offer()) {
     pb::ServerMessage message = make_message(0);
     message.set_offered_writer_number(*number);
@@ -552,13 +601,24 @@ bool Session::can_start_read(const Replica& replica, const Request& request) con
     Session* holder = find_holder_();
     if (holder == nullptr || !holder->admit_peer_read(request)) return false;
   }
+  // Only its own writer knows that a forwarded write may yet apply.
+  if (replica.may_lack_forwarded_write(request.range) &&
+      (replica.get_record().writer_id() != writer_id_ || request.is_base_read) &&
+      !is_bug_injected("read_forwarded_write")) {
+    return false;
+  }
   return replica.contains(request.range) &&
          (!replica.may_lack_writes_of_others(writer_id_) || is_bug_injected("read_unsettled")) &&
          (!request.is_base_read || (replica.has_every_write() && claim_.is_accepted()));
 }
 
 void Session::start_read(Replica& replica, Request request) {
-  request.challenge = prover_.start_read(replica, context_.runtime.get_time());
+  if (request.pairing_id != prover_.find_provable_pairing(replica) &&
+      !is_bug_injected("delegate_unpaired_read")) {
+    request.pairing_id = 0;
+  }
+  if (request.pairing_id == 0)
+    request.challenge = prover_.start_read(replica, context_.runtime.get_time());
   if (request.kind == pb::IoRequest::BLOCK_STATUS) {
     const ByteRange range = request.range;
     return context_.store.list_changes(
@@ -651,15 +711,17 @@ void Session::finish_read(Replica& replica, Request request) {
 
 bool Session::try_reply_to_read(Replica& replica, Request& request, Time now) {
   if (request.sequence > replica.get_stored().committed_sequence ||
-      !prover_.check_read(replica, request.challenge, now)) {
+      (request.pairing_id == 0 && !prover_.check_read(replica, request.challenge, now))) {
     return false;
   }
   // In a pair this covers every acknowledged write, so a client that only reads is a witness too.
   // A witness also vouches that any later write is its own, so earlier sessions' must be covered.
   const Sequence committed_sequence = replica.get_stored().committed_sequence;
-  if (replica.is_paired() && committed_sequence >= inherited_sequence_) {
+  if (replica.is_paired() && has_committed_earlier_writes(replica)) {
     request.reply->set_sequence(committed_sequence);
   }
+  request.reply->set_is_unproven(request.pairing_id != 0);
+  request.reply->set_pairing_id(prover_.find_provable_pairing(replica));
   if (request.is_probe) request.reply->set_has_no_other_writer(!claim_.has_rival(replica));
   request.ticket.finish(now);
   send_reply(request, now);

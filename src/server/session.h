@@ -89,6 +89,7 @@ class Session {
     Time admitted_at;  // By the volume's I/O limits.
     bool is_base_read = false;
     bool is_probe = false;
+    std::uint64_t pairing_id = 0;            // Not 0 if the client obtains the proof of this read.
     std::uint64_t barrier_check_number = 0;  // The first that is sent after its arrival.
     ClientCut cut;                           // The pair passes it before this write.
     // A large write may be sequenced in pieces. The request itself is the last one, and the earlier
@@ -135,7 +136,11 @@ class Session {
   [[nodiscard]] bool is_succession_unrecorded(const Replica& replica, std::uint64_t number) const;
   void propose_succession(const Replica& replica, std::uint64_t number);
   void start_admitted_reads(Replica& replica, Time now);
-  bool try_sequence_write(Replica& replica, Time now);
+  [[nodiscard]] bool has_committed_earlier_writes(const Replica& replica) const;
+  // Returns false if the first unsequenced write must wait.
+  bool try_sequence_write(Replica& replica, Time now, bool is_proven);
+  void forward_writes(Replica& replica, Time now);
+  void update_forwarded_writes(const Replica& replica);
   void sort_oversized_writes(const Replica& replica);
   void resume_pinning_writes(Replica& replica);
   void suspend_pinning_writes();
@@ -180,6 +185,7 @@ class Session {
   ClientRole role_;
   std::uint64_t config_version_;
   Sequence inherited_sequence_;  // The last write of the earlier sessions.
+  std::uint64_t first_pairing_id_;
 
   std::deque<Request> throttled_requests_;
   std::deque<ByteRange> charged_ranges_;  // Of the writes that the client has yet to send.
@@ -190,6 +196,9 @@ class Session {
   std::uint64_t stalled_bytes_ = 0;     // Taken from SessionContext::free_stalled_bytes.
   std::uint64_t space_generation_ = 0;  // In which all of those were last checked.
   std::deque<Request> sequenced_writes_;
+  // The last of those are only forwarded, and their sequence numbers end with this pairing.
+  std::size_t forwarded_count_ = 0;
+  std::uint64_t forwarding_pairing_id_ = 0;
   std::list<Request> unproven_reads_;
   std::list<Request> deferred_reads_;
   std::size_t outstanding_count_ = 0;

@@ -42,6 +42,14 @@ add_unit_bug_test(keep_reclaimed_rows server
                   EitherMember/FullDiskCreditTest.TrimmedRowsAreFreedForOtherChunks/1)
 add_unit_bug_test(debit_by_primary_rows server
                   CreditTest.NewMirrorWithoutTheRowsOfTrimmedChunksIsDebitedForThem)
+add_unit_bug_test(read_forwarded_write server
+                  ForwardedWriteTest.NextClientWaitsOnlyForTheForwardedBlocks)
+add_unit_bug_test(forget_forwarding_writer server
+                  ForwardedWriteTest.RestartedPrimaryStillNamesTheWriter)
+add_unit_bug_test(keep_forwarded_sequence server
+                  ForwardedWriteTest.WriteThatTheMirrorNeverGotIsSequencedAgain)
+add_unit_bug_test(shrink_before_forwarded_write server
+                  CreditTest.PrimaryReturnsCreditOnlyAfterItHasLoggedItsForwardedWrites)
 add_unit_bug_test(forget_later_debits replication
                   CreditAccountTest.StatementRefundsOnlyTheDebitsThatItCovers)
 

@@ -176,6 +176,20 @@ TEST_F(CreditTest, RestartedMirrorOnAFullDiskStoresTheWriteThatItMissed) {
   expect_no_uncredited_write(1);
 }
 
+TEST_F(CreditTest, PrimaryReturnsCreditOnlyAfterItHasLoggedItsForwardedWrites) {
+  write_chunks(0, 100, 'a');
+  world.run_for(1200ms);  // The second review returns the credit.
+  const std::optional<std::uint64_t> credit_bytes = get_credit(0);
+  world.get_fabric().block_link(get_host(1), get_host(0));
+  const PendingWrite write = start_write(volume_, get_block(200), 'b');
+  world.run_for(1200ms);
+  ASSERT_EQ(find_replica(0)->get_progress().forwarded_writes.size(), 1);
+  EXPECT_EQ(get_credit(0), credit_bytes);
+  world.get_fabric().heal();
+  ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 1s));
+  EXPECT_LE(get_credit(0).value_or(kThinSize), 2 * kMiB);
+}
+
 // A catch-up would send the trim with the later write's data, and so with all of its chunks.
 TEST_F(CreditTest, ShortTrimIsDebitedAndLongTrimIsNot) {
   write_chunks(0, 1, 'a');
@@ -440,6 +454,7 @@ TEST_P(FullDiskCreditTest, TrimmedRowsAreFreedForOtherChunks) {
   const PendingWrite write = start_write(volume_, get_block(0), 'c');
   world.run_for(2s);
   EXPECT_FALSE(write->has_value());
+  expect_no_uncredited_write(1);
   restart_server(full_index);
   get_store(full_index).delete_replica(kFillerId);
   world.run_for(2s);

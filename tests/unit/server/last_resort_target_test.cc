@@ -376,8 +376,12 @@ TEST_F(UncommittedOverwriteTest, FullTargetKeepsTheBlockIfThePairIsKnownToHaveHa
   commit_epoch(0, 2, {0, 1});
   world.run_for(2s);
   grant_copy(0, 1, pb::CopyGrant::REMIRROR, kGiB);
+  proposals.clear();
   world.run_for(5s);
-  ASSERT_EQ(servers[0].report.copies(0).state(), pb::CopyReport::TARGET_FULL);
+  // The source reports each of its retries as a running copy.
+  ASSERT_TRUE(world.run_until(
+      [&] { return servers[0].report.copies(0).state() == pb::CopyReport::TARGET_FULL; }, 1s));
+  ASSERT_FALSE(has_proposal(pb::Proposal::CUTOVER));
   EXPECT_EQ(read_image_block(1), 'a');
   EXPECT_EQ(read_after_loss_of_source(), 'a');
 }

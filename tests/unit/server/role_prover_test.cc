@@ -57,6 +57,88 @@ class RoleProverTest : public testing::Test, public ScriptedZone {
   }
 };
 
+// The client has a connection to the mirror, and knows the pairing.
+class ClientProofTest : public RoleProverTest {
+ protected:
+  ClientProofTest() {
+    for (int index = 0; index < 3; ++index) {
+      measure_read(volume_);
+      world.run_for(100ms);
+    }
+  }
+
+  std::uint64_t count_confirmations_of_reads(int read_count) {
+    const std::uint64_t first_number = find_replica(0)->get_received_confirmation();
+    for (int index = 0; index < read_count; ++index) measure_read(volume_);
+    return find_replica(0)->get_received_confirmation() - first_number;
+  }
+  // Only the mirror hears of the fence, and the primary hears only its client.
+  bool answers_client_that_only_the_mirror_has_fenced() {
+    servers[0].gets_leases = false;
+    world.get_fabric().block_link(get_host(1), get_host(0));
+    force_new_attachment({1});
+    world.run_for(10ms);
+    return read_value(volume_, kReadRange).has_value();
+  }
+  // The mirror does not hear that the primary has left the pairing.
+  bool answers_from_unpaired_primary() {
+    servers[0].gets_leases = false;
+    world.get_fabric().block_link(get_host(0), get_host(1));
+    servers[0].shard->get_node()->get_replicas().unpair_replica(*find_replica(0));
+    return read_value(volume_, kReadRange).has_value();
+  }
+
+  AttachedVolume& volume_ = open_written_volume();
+};
+
+TEST_F(ClientProofTest, SerialReadsNeedNoMessageBetweenTheMembers) {
+  EXPECT_EQ(count_confirmations_of_reads(100), 0);
+}
+
+TEST_F(ClientProofTest, PrimaryProvesTheReadsOfAClientThatLosesTheMirror) {
+  world.get_fabric().block_link("client-0", get_host(1));
+  EXPECT_LT(measure_read(volume_), 10ms);
+  for (int index = 0; index < 5000; ++index) ASSERT_LT(measure_read(volume_), 2ms) << index;
+  world.get_fabric().heal();
+  world.run_for(11s);
+  count_confirmations_of_reads(100);
+  EXPECT_EQ(count_confirmations_of_reads(100), 0);
+}
+
+TEST_F(ClientProofTest, ControllerProvesAReadSoonAfterTheMirrorHangs) {
+  servers[1].process->pause();
+  EXPECT_LT(measure_read(volume_), 65ms);
+}
+
+TEST_F(ClientProofTest, ReadsFollowANewPairing) {
+  servers[1].shard->get_node()->get_replicas().unpair_replica(*find_replica(1));
+  world.run_for(1s);
+  EXPECT_EQ(count_confirmations_of_reads(100), 1);
+}
+
+TEST_F(ClientProofTest, MirrorProvesNoReadOfAFencedClient) {
+  EXPECT_FALSE(answers_client_that_only_the_mirror_has_fenced());
+}
+
+TEST_F(ClientProofTest, ControlClientThatSkipsTheMirrorsAnswerReads) {
+  set_injected_bugs("skip_mirror_proof");
+  EXPECT_TRUE(answers_client_that_only_the_mirror_has_fenced());
+}
+
+TEST_F(ClientProofTest, ControlMirrorThatConfirmsAnyPairingProvesTheRead) {
+  set_injected_bugs("confirm_any_pairing");
+  EXPECT_TRUE(answers_client_that_only_the_mirror_has_fenced());
+}
+
+TEST_F(ClientProofTest, UnpairedPrimaryLeavesNoProofToItsClient) {
+  EXPECT_FALSE(answers_from_unpaired_primary());
+}
+
+TEST_F(ClientProofTest, ControlUnpairedPrimaryThatDelegatesAnswers) {
+  set_injected_bugs("delegate_unpaired_read");
+  EXPECT_TRUE(answers_from_unpaired_primary());
+}
+
 TEST_F(RoleProverTest, ResumedPrimaryDoesNotTrustItsLease) {
   EXPECT_FALSE(answers_fenced_client_after_pause(/*is_lone=*/false));
 }

@@ -262,10 +262,19 @@ ScriptedZone::PendingWrite ScriptedZone::start_write(AttachedVolume& volume, Byt
 
 void ScriptedZone::strand_write(absl::FunctionRef<void()> start, std::size_t primary,
                                 std::size_t mirror) {
-  const Sequence sequence = find_replica(primary)->get_stored().last_sequence;
+  Replica& replica = *find_replica(primary);
+  const Sequence sequence = replica.get_stored().last_sequence;
+  // A write that waits for a move's limit is confirmed meanwhile, and so is not forwarded.
+  WriteLimit& limit = replica.get_load().write_limit;
+  limit.renew(/*bytes_per_second=*/1, servers.at(primary).process->get_time());
+  BULKHEAD_CHECK(limit.charge_write(kMaxIoSize, *servers.at(primary).process).has_value());
   start();
-  BULKHEAD_CHECK(world.run_until(
-      [&] { return find_replica(primary)->get_stored().last_sequence > sequence; }, kTimeout));
+  world.run_for(std::chrono::milliseconds(10));
+  limit = {};
+  servers.at(primary).shard->get_node()->get_replicas().notify_change(kVolumeId);
+  BULKHEAD_CHECK(
+      world.run_until([&] { return replica.get_stored().last_sequence > sequence; }, kTimeout));
+  BULKHEAD_CHECK(find_replica(mirror)->get_stored().last_sequence <= sequence);
   world.get_fabric().block_link(get_host(primary), get_host(mirror));
   world.get_fabric().block_link(get_host(mirror), get_host(primary));
 }
