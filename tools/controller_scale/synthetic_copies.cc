@@ -1,4 +1,6 @@
 // The part of SyntheticServer that faces placement: its copies, and what its reports say.
+#include <absl/hash/hash.h>
+
 #include "protocol/segment_layout.h"
 #include "tools/controller_scale/seeding.h"
 #include "tools/controller_scale/synthetic_server.h"
@@ -24,10 +26,17 @@ std::uint64_t count_writes(Time time) {
   return static_cast<std::uint64_t>(kWritesPerSecond * to_seconds(time.time_since_epoch()));
 }
 
+// The write rate of one second, as a source samples it. It varies, and a standby's grant with it.
+std::uint64_t sample_written_bytes(PairId id, Time time) {
+  const auto second = static_cast<std::uint64_t>(to_seconds(time.time_since_epoch()));
+  const auto max_write_count = static_cast<std::uint64_t>(2 * kWritesPerSecond);
+  return kWriteBytes * (absl::HashOf(id, second) % (max_write_count + 1));
+}
+
 }  // namespace
 
 void SyntheticServer::add_standby(PairId id, std::uint64_t size_bytes) {
-  candidates_[id] = {.size_bytes = size_bytes, .has_data = true};
+  candidates_[id] = {.size_bytes = size_bytes, .has_data = true, .has_consistent_prefix = true};
 }
 
 // Starts, changes or ends the pair's copy, as its grant says.
@@ -124,12 +133,8 @@ void SyntheticServer::continue_copy(PairId id) {
 
 void SyntheticServer::finish_pass(PairId id) {
   Copy& copy = copies_.at(id);
-  if (copy.remaining_bytes > kStandbyLagBytes) {
-    fleet_.post_to_server(copy.target_id, [id](SyntheticServer& target) {
-      const auto candidate = target.candidates_.find(id);
-      if (candidate != target.candidates_.end()) candidate->second.has_data = true;
-    });
-  }
+  fleet_.post_to_server(copy.target_id,
+                        [id](SyntheticServer& target) { target.finish_candidate(id); });
   copy.remaining_bytes = 0;
   if (copy.is_standby) return set_copy_step(id, copy, Copy::Step::kCaughtUp);
   set_copy_step(id, copy, Copy::Step::kSealed);
@@ -157,8 +162,19 @@ std::uint64_t SyntheticServer::begin_candidate(PairId id, std::uint64_t size_byt
   if (!is_standby) provisioned_bytes_ += size_bytes;
   candidate.size_bytes = size_bytes;
   candidate.is_standby = is_standby;
+  candidate.has_consistent_prefix = candidate.is_complete = false;
   reporter_.mark_changed(id, /*is_urgent=*/false);
   return candidate.has_data ? kStandbyLagBytes : get_stored_bytes(size_bytes);
+}
+
+void SyntheticServer::finish_candidate(PairId id) {
+  const auto found = candidates_.find(id);
+  if (found == candidates_.end()) return;
+  Candidate& candidate = found->second;
+  candidate.has_data = true;
+  candidate.has_consistent_prefix = candidate.is_standby;
+  candidate.is_complete = !candidate.is_standby;
+  reporter_.mark_changed(id, /*is_urgent=*/false);
 }
 
 void SyntheticServer::remove_candidate(PairId id) {
@@ -176,7 +192,8 @@ double SyntheticServer::compute_remaining_bytes(const Copy& copy) const {
 
 void SyntheticServer::fill_report(pb::NodeReport& report) const {
   report.set_provisioned_bytes(provisioned_bytes_);
-  report.set_unwritten_bytes(provisioned_bytes_ - get_stored_bytes(provisioned_bytes_));
+  report.set_committed_bytes(get_stored_bytes(provisioned_bytes_));
+  report.set_thin_room_bytes(description_.capacity_bytes() - report.committed_bytes());
   report.mutable_unreachable_node_ids()->Add(unreachable_ids_.begin(), unreachable_ids_.end());
 }
 
@@ -210,7 +227,11 @@ void SyntheticServer::describe_pair(PairId id, ReportEncoder::Section section,
     if (copy.step == Copy::Step::kSealed) entry.set_state(pb::CopyReport::CUTTING_OVER);
     if (copy.step == Copy::Step::kCaughtUp) {
       entry.set_state(pb::CopyReport::CAUGHT_UP);
-      entry.set_written_bytes_per_second(kWriteBytes * 2 + count_writes(now) % kKiB);
+      // A stream ends with its pairing.
+      if (!entries.degraded_replica) {
+        entry.set_stream_state(pb::CopyReport::CURRENT);
+        entry.set_written_bytes_per_second(sample_written_bytes(id, now));
+      }
     }
   }
   if (const auto found = candidates_.find(id); found != candidates_.end()) {
@@ -218,6 +239,8 @@ void SyntheticServer::describe_pair(PairId id, ReportEncoder::Section section,
     entry.set_volume_id(id);
     entry.set_size_bytes(found->second.size_bytes);
     entry.set_is_standby(found->second.is_standby);
+    entry.set_is_complete(found->second.is_complete);
+    entry.set_has_consistent_prefix(found->second.has_consistent_prefix);
     if (!found->second.has_data) return;
     entry.set_stored_bytes(get_stored_bytes(found->second.size_bytes));
     entry.set_watermark(count_writes(now) - 1);

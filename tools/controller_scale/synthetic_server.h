@@ -57,6 +57,8 @@ class SyntheticServer {
     std::uint64_t size_bytes = 0;
     bool is_standby = true;
     bool has_data = false;
+    bool has_consistent_prefix = false;
+    bool is_complete = false;
   };
   struct Copy {
     enum class Step : std::uint8_t { kListing, kUnreachable, kCopying, kCaughtUp, kSealed };
@@ -96,6 +98,7 @@ class SyntheticServer {
   void propose_cutover(PairId id);
   // As a target. Returns the bytes that it lacks.
   std::uint64_t begin_candidate(PairId id, std::uint64_t size_bytes, bool is_standby);
+  void finish_candidate(PairId id);
   void remove_candidate(PairId id);
   [[nodiscard]] double compute_remaining_bytes(const Copy& copy) const;
   void fill_report(pb::NodeReport& report) const;
