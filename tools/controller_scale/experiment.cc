@@ -130,6 +130,8 @@ Status Experiment::run_stage(const Stage& stage) {
   result.update(figures);
   result.update(read_counts(first_counts));
   result["standby_count"] = counters_.standby_count.load();
+  result["controller_session_ends"] = counters_.controller_session_ends.take_counts();
+  result["placement_session_ends"] = counters_.placement_session_ends.take_counts();
   result["longest_heartbeat_gap_seconds"] =
       round_to_thousandths(to_seconds(counters_.longest_heartbeat_gap.exchange({})));
   std::cout << result << std::endl;

@@ -4,8 +4,12 @@
 
 #include <array>
 #include <atomic>
+#include <map>
+#include <mutex>
+#include <string>
 #include <vector>
 
+#include "common/status.h"
 #include "common/types.h"
 
 namespace bulkhead {
@@ -16,6 +20,23 @@ inline constexpr std::size_t kServersPerRack = 20;
 inline constexpr std::size_t kDomainCount = 3;
 
 constexpr std::size_t get_domain_index(NodeId id) { return (id - kFirstNodeId) % kDomainCount; }
+
+// How often each error has ended a session that a leader had answered.
+class SessionEndCounts {
+ public:
+  void record_end(const Status& status) {
+    const std::lock_guard lock(mutex_);
+    ++counts_[std::string(status.message())];
+  }
+  std::map<std::string, std::int64_t> take_counts() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(counts_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::int64_t> counts_;
+};
 
 // Totals over all synthetic servers, which run on several threads.
 struct FleetCounters {
@@ -36,6 +57,8 @@ struct FleetCounters {
   std::atomic<std::int64_t> grant_bytes;
   // The longest time between two heartbeats of a session. From kLeaseTerm on, failovers are due.
   std::atomic<Duration> longest_heartbeat_gap;
+  SessionEndCounts controller_session_ends;
+  SessionEndCounts placement_session_ends;
 };
 
 // The steps of a pair's recovery, in their usual order.

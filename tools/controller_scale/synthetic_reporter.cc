@@ -20,7 +20,11 @@ SyntheticReporter::SyntheticReporter(EventLoop& loop, Network& network,
       link_(loop, network, placement,
             {.on_connecting = [this] { begin_session(); },
              .on_frame = [this](const Frame& frame) { handle_frame(frame); },
-             .on_disconnected = [this](const Status&) { end_session(); }}) {}
+             .on_disconnected =
+                 [this](const Status& status) {
+                   if (has_reply_) counters_.placement_session_ends.record_end(status);
+                   end_session();
+                 }}) {}
 
 void SyntheticReporter::start() { link_.start(); }
 

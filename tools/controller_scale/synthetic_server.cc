@@ -41,7 +41,12 @@ SyntheticServer::SyntheticServer(EventLoop& loop, Network& network, const Option
       controller_(loop, network, options.controller,
                   {.on_connecting = [this] { send_registration(); },
                    .on_frame = [this](const Frame& frame) { handle_controller_frame(frame); },
-                   .on_disconnected = [this](const Status&) { end_controller_session(); }}),
+                   .on_disconnected =
+                       [this](const Status& status) {
+                         if (lease_expires_at_)
+                           counters_.controller_session_ends.record_end(status);
+                         end_controller_session();
+                       }}),
       heartbeats_(loop, NodeId(loop.get_random()), kHeartbeatInterval, kSustainedHeartbeatRate,
                   [this](std::uint64_t) { send_heartbeat(); }),
       flush_timer_(loop),
