@@ -89,9 +89,13 @@ void SyntheticServer::set_copy_step(PairId id, Copy& copy, Copy::Step step) {
 void SyntheticServer::schedule_copy_event(PairId id, Duration delay,
                                           void (SyntheticServer::*handler)(PairId)) {
   const std::uint64_t number = copies_.at(id).event_number = ++last_event_number_;
-  loop_.schedule(delay, [=, this] {
+  const auto run_handler = [=, this] {
     const auto copy = copies_.find(id);
     if (copy != copies_.end() && copy->second.event_number == number) (this->*handler)(id);
+  };
+  loop_.schedule(delay, [=, this] {
+    handler == &SyntheticServer::finish_pass ? reporter_.run_with_valid_grants(run_handler)
+                                             : run_handler();
   });
 }
 

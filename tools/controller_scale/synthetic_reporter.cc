@@ -51,6 +51,10 @@ const pb::CopyGrant* SyntheticReporter::find_grant(PairId id) const {
   return found == grants_.get_copy_grants().end() ? nullptr : &found->second;
 }
 
+void SyntheticReporter::run_with_valid_grants(Callback callback) {
+  loop_.get_time() < grants_expire_at_ ? callback() : grant_waiters_.push_back(std::move(callback));
+}
+
 void SyntheticReporter::begin_session() {
   if (is_frozen_) return;
   is_first_report_ = true;
@@ -94,7 +98,12 @@ void SyntheticReporter::handle_frame(const Frame& frame) {
   const std::optional<GrantDecoder::Difference> difference = grants_.apply_grants(grants);
   BULKHEAD_CHECK(difference.has_value(), "grants {} have an unknown base", grants.number());
   applied_grants_number_ = grants.number();
+  const std::optional<Time> sent_at = reports_.find_sending_time(grants.report_number());
+  grants_expire_at_ = sent_at ? *sent_at + kGrantTerm : Time::min();
   for (const PairId id : difference->pair_ids) handlers_.on_grant_changed(id);
+  if (loop_.get_time() < grants_expire_at_) {
+    for (Callback& waiter : std::exchange(grant_waiters_, {})) waiter();
+  }
   for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids()))
     handlers_.on_eviction(id);
   reports_.record_handled_number(get_handled_report_number(grants));

@@ -32,6 +32,8 @@ class SyntheticReporter {
   // `is_urgent` sends the report at once.
   void mark_changed(PairId id, bool is_urgent);
   [[nodiscard]] const pb::CopyGrant* find_grant(PairId id) const;
+  // A real copy sends nothing while its grant has expired.
+  void run_with_valid_grants(Callback callback);
 
  private:
   void begin_session();
@@ -46,6 +48,8 @@ class SyntheticReporter {
   std::optional<ReportEncoder> encoder_;  // A stop ends the process, and its stream.
   GrantDecoder grants_;
   std::uint64_t applied_grants_number_ = 0;
+  Time grants_expire_at_;
+  std::vector<Callback> grant_waiters_;
   bool is_first_report_ = true;
   bool has_reply_ = false;
   bool is_frozen_ = false;
