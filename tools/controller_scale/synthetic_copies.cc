@@ -36,7 +36,8 @@ std::uint64_t sample_written_bytes(PairId id, Time time) {
 }  // namespace
 
 void SyntheticServer::add_standby(PairId id, std::uint64_t size_bytes) {
-  candidates_[id] = {.size_bytes = size_bytes, .has_data = true, .has_consistent_prefix = true};
+  candidates_[id] = {
+      .size_bytes = size_bytes, .has_data = true, .has_consistent_prefix = true, .is_seeded = true};
 }
 
 // Starts, changes or ends the pair's copy, as its grant says.
@@ -166,7 +167,7 @@ std::uint64_t SyntheticServer::begin_candidate(PairId id, std::uint64_t size_byt
   if (!is_standby) provisioned_bytes_ += size_bytes;
   candidate.size_bytes = size_bytes;
   candidate.is_standby = is_standby;
-  candidate.has_consistent_prefix = candidate.is_complete = false;
+  candidate.has_consistent_prefix = candidate.is_complete = candidate.is_seeded = false;
   reporter_.mark_changed(id, /*is_urgent=*/false);
   return candidate.has_data ? kStandbyLagBytes : get_stored_bytes(size_bytes);
 }
@@ -247,7 +248,9 @@ void SyntheticServer::describe_pair(PairId id, ReportEncoder::Section section,
     entry.set_has_consistent_prefix(found->second.has_consistent_prefix);
     if (!found->second.has_data) return;
     entry.set_stored_bytes(get_stored_bytes(found->second.size_bytes));
-    entry.set_watermark(count_writes(now) - 1);
+    // Placement adopts a standby that seems to lack nothing in its first pass, and thousands of
+    // others only within minutes.
+    entry.set_watermark(count_writes(found->second.is_seeded ? now + 1h : now) - 1);
   }
 }
 

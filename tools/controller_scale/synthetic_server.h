@@ -59,6 +59,7 @@ class SyntheticServer {
     bool has_data = false;
     bool has_consistent_prefix = false;
     bool is_complete = false;
+    bool is_seeded = false;  // No copy has continued it yet.
   };
   struct Copy {
     enum class Step : std::uint8_t { kListing, kUnreachable, kCopying, kCaughtUp, kSealed };
