@@ -45,7 +45,7 @@ class PlacementOutage(Scenario):
         placements = testbed.select_processes("placement")
         testbed.kill_processes(placements)
         # A zone in a mass loss has no room, so only these creates can succeed.
-        self.create_backlog = self._send_backlog(run, placements, {})
+        self.create_backlog = self._send_backlog(run, placements, {}, [])
         testbed.kill_processes(placements)
         self._race_recoveries(run, placements[0])
         testbed.start_processes(placements)
@@ -61,11 +61,15 @@ class PlacementOutage(Scenario):
                      "--callers", self._get_caller_count(run)) as callers:
             time.sleep(run.scale_duration(90))
             listing = run.record_write_gate(mark_index, self.victims)
+            # The controller has served the writers so far, and idle volumes are held down. Only
+            # this server's writers are sure to need a grant from the restarted placement.
+            late_victims = [server for server in testbed.servers if server not in self.victims][:1]
             self.storm_backlog = self._send_backlog(run, placements, {
-                server: self._make_report(run, server, listing) for server in self.victims})
+                server: self._make_report(run, server, listing) for server in self.victims},
+                late_victims)
             time.sleep(run.scale_duration(10, minimum_seconds=2))
             run.record_event("the killed servers return")
-            testbed.start_processes(self.victims)
+            testbed.start_processes(self.victims + late_victims)
             run.wait_for_redundancy()
             time.sleep(run.scale_duration(10, minimum_seconds=4))
             run.result.measures["create_retries"] = callers.stop()
@@ -104,9 +108,13 @@ class PlacementOutage(Scenario):
             "--bytes-per-second", int(0.8 * run.parameters.copy_bytes_per_second))
 
     def _send_backlog(
-        self, run: Run, placements: list[Process], reports: dict[Process, Any]
+        self, run: Run, placements: list[Process], reports: dict[Process, Any],
+        late_victims: list[Process],
     ) -> Any:
-        """Starts placement. Half of the backlog is creates, and half repeats `reports`."""
+        """Starts placement, and then kills `late_victims`.
+
+        Half of the backlog is creates, and half repeats `reports`.
+        """
         testbed = run.testbed
         report_path = testbed.cluster.directory / "reports.jsonl"
         report_path.write_text("".join(
@@ -123,6 +131,8 @@ class PlacementOutage(Scenario):
             time.sleep(1)
             restarted_at = run.record_event("placement restarted")
             testbed.start_processes(placements)
+            if late_victims:
+                testbed.kill_processes(late_victims)
             peak_resident_bytes = 0
             while not backlog.done():
                 peak_resident_bytes = max(peak_resident_bytes, *(
