@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kConfirmationDelay = std::chrono::milliseconds(200);
 // Much shorter than the timeout of TCP keepalive.
 constexpr Duration kSessionTimeout = std::chrono::seconds(10);
+// A leader whose input waits this long repeats its grants to the nodes that it has not answered for
+// kMaxAnswerInterval. They would reconnect after 2 s, and add their handshakes to the backlog.
+constexpr Duration kMinBacklogDelay = std::chrono::milliseconds(100);
+constexpr Duration kMaxAnswerInterval = std::chrono::milliseconds(800);
 constexpr std::size_t kMaxUnsentBytesPerNode = kMiB;
 // A storm's reports take seconds, in which the leader must renew its term and plan.
 constexpr std::size_t kMaxEntriesPerTurn = kMaxItemsPerTurn / 2;
@@ -43,8 +47,25 @@ NodeSessions::NodeSessions(Runtime& runtime, const Network& network, LeaderElect
       directory_(directory),
       run_timer_(runtime),
       confirm_timer_(runtime),
-      silence_timer_(runtime) {
+      silence_timer_(runtime),
+      repetition_timer_(runtime) {
   close_silent_sessions();
+  repeat_grants();
+}
+
+NodeSessions::~NodeSessions() {
+  for (const SessionId id : list_session_ids([](const Session&) { return true; }))
+    sessions_.erase(id);
+}
+
+std::vector<NodeSessions::SessionId> NodeSessions::list_session_ids(
+    absl::FunctionRef<bool(const Session&)> is_match) const {
+  std::vector<SessionId> ids;
+  for (const auto& [id, session] : sessions_) {
+    if (is_match(session)) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
 }
 
 void NodeSessions::add_connection(std::unique_ptr<Connection> connection,
@@ -108,11 +129,22 @@ void NodeSessions::close_session(SessionId id) {
 
 void NodeSessions::close_silent_sessions() {
   const Time delivered_until = runtime_.get_time() - network_.get_receive_delay();
-  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
-    const auto& [id, session] = *entry++;
-    if (delivered_until - session.active_at > kSessionTimeout) close_session(id);
-  }
+  const auto is_silent = [&](const Session& session) {
+    return delivered_until - session.active_at > kSessionTimeout;
+  };
+  for (const SessionId id : list_session_ids(is_silent)) close_session(id);
   silence_timer_.start(kSessionTimeout, [this] { close_silent_sessions(); });
+}
+
+// They name the last confirmed report, and so extend no grant.
+void NodeSessions::repeat_grants() {
+  repetition_timer_.start(kMaxAnswerInterval / 4, [this] { repeat_grants(); });
+  if (network_.get_receive_delay() < kMinBacklogDelay || !election_.is_active_leader()) return;
+  const Time now = runtime_.get_time();
+  const auto is_due = [now](const Session& session) {
+    return now - session.answered_at >= kMaxAnswerInterval;
+  };
+  for (const SessionId id : list_session_ids(is_due)) send_grants(sessions_.at(id));
 }
 
 void NodeSessions::request_run() {
@@ -186,7 +218,8 @@ void NodeSessions::send_grants(Session& session) {
   pb::Grants& grants = *message->mutable_grants();
   const auto [report_number, received_at] = *session.confirmed_receipt;
   scheduler_.issue_grants(*session.node, report_number, received_at, grants);
-  grants.set_report_age_ms(to_milliseconds(runtime_.get_time() - received_at));
+  session.answered_at = runtime_.get_time();
+  grants.set_report_age_ms(to_milliseconds(session.answered_at - received_at));
   session.connection->send(*message);
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -24,6 +24,7 @@ class NodeSessions {
  public:
   NodeSessions(Runtime& runtime, const Network& network, LeaderElection& election,
                Scheduler& scheduler, NodeDirectory& directory);
+  ~NodeSessions();
 
   void add_connection(std::unique_ptr<Connection> connection, const Frame& first_frame);
   // Runs the scheduler once the events that are ready have been handled.
@@ -31,7 +32,8 @@ class NodeSessions {
 
  private:
   using SessionId = std::uint64_t;
-  using Message = ArenaMessage<pb::NodeToPlacement, 2 * kKiB>;
+  // Small enough for the allocator's thread cache, which holds blocks of up to 1 KiB.
+  using Message = ArenaMessage<pb::NodeToPlacement, 896>;
 
   struct Receipt {
     std::uint64_t report_number = 0;
@@ -40,6 +42,7 @@ class NodeSessions {
   struct Session {
     std::unique_ptr<Connection> connection;
     Time active_at;
+    Time answered_at;
     NodeId node_id;
     std::optional<NodeIndex> node;
     // Of a backlog of whole lists, only the last is applied.
@@ -50,7 +53,10 @@ class NodeSessions {
 
   void handle_frame(SessionId id, const Frame& frame);
   void close_session(SessionId id);
+  // In ascending order, because that of a hash map differs between runs.
+  std::vector<SessionId> list_session_ids(absl::FunctionRef<bool(const Session&)> is_match) const;
   void close_silent_sessions();
+  void repeat_grants();
   // Returns the number of their entries.
   std::size_t apply_pending_reports(Session& session, Time now);
   void run_scheduler();
@@ -64,7 +70,7 @@ class NodeSessions {
   LeaderElection& election_;
   Scheduler& scheduler_;
   NodeDirectory& directory_;
-  std::map<SessionId, Session> sessions_;
+  absl::node_hash_map<SessionId, Session> sessions_;
   absl::flat_hash_map<NodeIndex, SessionId> session_ids_;
   SessionId last_session_id_ = 0;
   // With the arrival of the first pending report.
@@ -75,6 +81,7 @@ class NodeSessions {
   Timer run_timer_;
   Timer confirm_timer_;
   Timer silence_timer_;
+  Timer repetition_timer_;
   CallbackScope scope_;
 };
 

@@ -9,6 +9,7 @@
 
 #include "controller/controller.h"
 #include "sim/sim_etcd.h"
+#include "sim/stalling_network.h"
 
 namespace bulkhead {
 
@@ -71,44 +72,13 @@ class FakeNode {
   Time lease_expires_at_ = Time::min();
 };
 
-// A process's network, which can report that a network thread has stopped, or deliver late.
-class StallingNetwork final : public Network {
- public:
-  explicit StallingNetwork(sim::Process& process) : process_(process) {}
-
-  Result<std::unique_ptr<Listener>> listen(const std::string& address,
-                                           AcceptCallback on_accept) override;
-  std::unique_ptr<Connection> connect(const ConnectOptions& options) override {
-    return process_.connect(options);
-  }
-  [[nodiscard]] bool is_retransmission_prompt() const override { return true; }
-  [[nodiscard]] Duration get_receive_delay() const override;
-  [[nodiscard]] Duration get_handshake_delay() const override {
-    return are_handshakes_starved ? std::chrono::milliseconds(500) : Duration::zero();
-  }
-
-  std::optional<Time> stalled_at;
-  Duration backlog{};  // Delays the events of the servers' connections, which stay in order.
-  bool are_handshakes_starved = false;  // The servers' new connections time out.
-
- private:
-  class DelayedConnection;
-
-  void post_event(Callback event);
-  void deliver_events();
-
-  sim::Process& process_;
-  std::deque<std::pair<Time, Callback>> events_;
-  Timer timer_{process_};
-};
-
 // Two controllers, etcd, a scripted placement service, and nodes 1 to 4.
 class ZoneTest : public testing::Test {
  protected:
   struct ControllerProcess {
     ControllerProcess(sim::World& world, sim::EtcdCluster& cluster, const std::string& name);
     sim::Process process;
-    StallingNetwork network{process};
+    sim::StallingNetwork network{process};
     sim::SimEtcd etcd;
     Controller controller;
   };

@@ -9,6 +9,7 @@
 #include "protocol/rpc_client.h"
 #include "protocol/timing.h"
 #include "sim/sim_etcd.h"
+#include "sim/stalling_network.h"
 
 namespace bulkhead {
 namespace {
@@ -104,11 +105,12 @@ struct Instance {
   Instance(sim::World& world, sim::EtcdCluster& cluster, const std::string& name)
       : process(world, {Role::kPlacement, "a", name}),
         etcd(process, cluster),
-        service(process, process, etcd, {.name = name, .zone = "a", .address = name + ":1"}) {
+        service(process, network, etcd, {.name = name, .zone = "a", .address = name + ":1"}) {
     EXPECT_TRUE(service.start().ok());
   }
 
   sim::Process process;
+  sim::StallingNetwork network{process};
   sim::SimEtcd etcd;
   PlacementService service;
 };
@@ -217,6 +219,21 @@ TEST_F(PlacementServiceTest, BacklogOfReportsIsAppliedOverSeveralTurns) {
   EXPECT_LT(count_tasks(), pair_count);
   world_.run_for(milliseconds(50));
   EXPECT_EQ(count_tasks(), pair_count);
+}
+
+TEST_F(PlacementServiceTest, NodesKeepTheirSessionsButNoGrantDuringALongBacklog) {
+  start_zone();
+  nodes_[0].add_waiting_writer(PairId(1), kGiB);
+  world_.run_for(seconds(1));
+  ASSERT_GT(nodes_[0].get_rate(), 0);
+  for (FakeNode& node : nodes_) node.disconnect_reasons.clear();
+  instances_[0]->network.backlog = seconds(6);
+  world_.run_for(seconds(5));
+  EXPECT_EQ(nodes_[0].get_rate(), 0);
+  instances_[0]->network.backlog = {};
+  world_.run_for(seconds(1));
+  EXPECT_GT(nodes_[0].get_rate(), 0);
+  for (const FakeNode& node : nodes_) EXPECT_THAT(node.disconnect_reasons, testing::IsEmpty());
 }
 
 TEST_F(PlacementServiceTest, StandbyReplacesALeaderThatNoServerReaches) {
