@@ -56,7 +56,7 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
   bool has_any_peer_moved = false;
   for (const auto& [peer_id, count] : usage.volume_counts_by_peer) {
     const NodeState& peer = zone_.nodes.get_node(peer_id);
-    if (peer.is_presumed_down()) down_peer_ids_.insert(peer_id);
+    if (peer.is_presumed_down()) add_down_peer(peer_id);
     if (auto absence = take_new_absence(peer_id))
       *registered.add_absent_peers() = *std::move(absence);
     has_any_peer_moved |= peer.record.has_moved();
@@ -68,6 +68,7 @@ void NodeChannel::add_missing_configs(const pb::Register& registration,
     return;
   }
 
+  zone_.volumes.prefetch_listed_records(registration);
   absl::btree_map<VolumeId, std::uint64_t> known_versions;
   for (const VolumeId id : usage.volume_ids)
     known_versions.emplace_hint(known_versions.end(), id, 0);
@@ -136,9 +137,15 @@ void NodeChannel::push_origin_request(pb::OriginRequest request) {
   schedule_flush();
 }
 
+bool NodeChannel::add_down_peer(NodeId peer_id) {
+  if (!down_peer_ids_.insert(peer_id).second) return false;
+  zone_.nodes.get_node(peer_id).notified_ids.insert(node_id_);
+  return true;
+}
+
 void NodeChannel::push_liveness(const NodeState& peer) {
   if (connection_ == nullptr) return;
-  const bool is_news = peer.is_presumed_down() ? down_peer_ids_.insert(peer.get_id()).second
+  const bool is_news = peer.is_presumed_down() ? add_down_peer(peer.get_id())
                                                : down_peer_ids_.erase(peer.get_id()) > 0;
   if (!is_news) return;
   unsent_peer_ids_.insert(peer.get_id());

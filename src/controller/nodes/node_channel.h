@@ -88,6 +88,8 @@ class NodeChannel {
   void add_missing_configs(const pb::Register& registration, pb::Registered& registered);
   // Empty unless that is news to the node, which it then no longer is.
   std::optional<pb::AbsentNode> take_new_absence(NodeId peer_id);
+  // Returns whether that is news to the node.
+  bool add_down_peer(NodeId peer_id);
   void schedule_flush();
   void flush();
   // Returns the size of what it has added.

@@ -233,6 +233,7 @@ bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& re
   }
   if (zone_.volumes.has_current_versions(registration)) return false;
   const int count = std::min(registration.volume_ids_size(), registration.versions_size());
+  zone_.volumes.prefetch_listed_records(registration);
   for (int index = 0; index < count; ++index) {
     if (is_later(VolumeId(registration.volume_ids(index)), registration.versions(index)))
       return true;
@@ -440,8 +441,8 @@ void NodeService::set_liveness(Session& session, Liveness liveness) {
     const VolumeTable::NodeUsage& usage = zone_.volumes.get_node_usage(node.get_id());
     for (const auto& [id, count] : usage.volume_counts_by_peer) get_channel(id).push_liveness(node);
   } else if (was_presumed_down && node.is_up()) {
-    // Former peers may have been told too.
-    for (Session& other : sessions_) other.channel.push_liveness(node);
+    for (const NodeId id : std::exchange(node.notified_ids, {}))
+      get_channel(id).push_liveness(node);
   }
   if (liveness != Liveness::kSuspected) report_node_changed(node.get_id());
 }

@@ -18,6 +18,7 @@ DeferredWriter::DeferredWriter(Runtime& runtime, ZoneState& zone, Handlers handl
     : runtime_(runtime),
       zone_(zone),
       handlers_(std::move(handlers)),
+      delivery_timer_(runtime),
       commit_timer_(runtime),
       rewrite_timer_(runtime) {
   schedule_rewrites();
@@ -40,9 +41,21 @@ void DeferredWriter::commit_batch() {
                      [this, key, ids = std::exchange(batch_ids_, {})] {
                        zone_.deferred_batches.push_back({key, ids});
                        schedule_rewrites();
-                       handlers_.on_committed(ids);
+                       committed_ids_.insert(committed_ids_.end(), ids.begin(), ids.end());
+                       if (!delivery_timer_.is_pending()) deliver_committed_ids();
                      });
   batch_.Clear();
+}
+
+void DeferredWriter::deliver_committed_ids() {
+  if (committed_ids_.empty()) return;
+  // Not a zero delay, which would run before the loop polls its sockets.
+  delivery_timer_.start(Duration(1), [this] { deliver_committed_ids(); });
+  const auto end =
+      committed_ids_.begin() + std::min<std::ptrdiff_t>(std::ssize(committed_ids_), kMaxIdsPerTurn);
+  const std::vector<VolumeId> ids(committed_ids_.begin(), end);
+  committed_ids_.erase(committed_ids_.begin(), end);
+  handlers_.on_committed(ids);
 }
 
 void DeferredWriter::schedule_rewrites() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,9 @@ class DeferredWriter {
     absl::AnyInvocable<void(VolumeId, Callback)> rewrite_record;
   };
 
+  // About 50 ms of work. All write slots can complete in one turn, with seven times as many.
+  static constexpr std::size_t kMaxIdsPerTurn = 2048;
+
   // Takes over the batches that earlier leaders left in `zone`.
   DeferredWriter(Runtime& runtime, ZoneState& zone, Handlers handlers);
 
@@ -25,6 +29,7 @@ class DeferredWriter {
 
  private:
   void commit_batch();
+  void deliver_committed_ids();
   void schedule_rewrites();
   void rewrite_next_records();
 
@@ -34,7 +39,10 @@ class DeferredWriter {
   pb::DeferredBatch batch_;  // Clear() keeps its strings for the next batch.
   std::vector<VolumeId> batch_ids_;
   std::size_t batch_bytes_ = 0;
+  // They wait for a later turn. If the term ends first, the next one reads their batches.
+  std::deque<VolumeId> committed_ids_;
   bool is_rewriting_ = false;
+  Timer delivery_timer_;
   Timer commit_timer_;
   Timer rewrite_timer_;
 };

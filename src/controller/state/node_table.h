@@ -35,6 +35,8 @@ struct NodeState {
   absl::btree_map<VolumeId, pb::KeptCopy> kept_copies;
   // The replicas of its last registration whose volumes had no record.
   absl::btree_set<VolumeId> unknown_ids;
+  // The peers, former ones too, that have been told that it is down.
+  absl::btree_set<NodeId> notified_ids;
 
   [[nodiscard]] const pb::Member& get_member() const { return record.description().member(); }
   [[nodiscard]] NodeId get_id() const { return NodeId(get_member().node_id()); }

@@ -126,6 +126,11 @@ void VolumeTable::prefetch_records(std::span<const VolumeId> ids) const {
   for (const VolumeId id : ids) prefetch_object(find(id));
 }
 
+void VolumeTable::prefetch_listed_records(const pb::Register& registration) const {
+  const auto ids = convert_integers<VolumeId>(registration.volume_ids());
+  prefetch_records(std::vector<VolumeId>(ids.begin(), ids.end()));
+}
+
 const pb::VolumeRecord* VolumeTable::find_for_node(VolumeId id, NodeId node_id) const {
   const pb::VolumeRecord* published = find(id);
   if (published == nullptr || published->is_unconfirmed()) return nullptr;

@@ -95,6 +95,7 @@ class VolumeTable {
       std::uint64_t fingerprint, absl::FunctionRef<bool(const pb::VolumeRecord&)> is_match) const;
   // Loads the records into the cache. See kPrefetchBatchSize.
   void prefetch_records(std::span<const VolumeId> ids) const;
+  void prefetch_listed_records(const pb::Register& registration) const;
   // Counts a withheld record.
   [[nodiscard]] std::optional<std::uint64_t> find_committed_version(VolumeId id) const;
   // True only if the node lists exactly its volumes, at their committed versions. It reads no
