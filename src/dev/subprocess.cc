@@ -42,7 +42,8 @@ Result<pid_t> spawn(std::vector<std::string> arguments, const fs::path& working_
   std::string listen_variable = "LISTEN_FDS=1";
   if (!service.notify_socket.empty()) environment.push_back(notify_variable.data());
   if (service.stored_descriptor.is_open()) environment.push_back(listen_variable.data());
-  std::string tunables_variable = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1";
+  std::string tunables_variable =
+      "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=4096";
   if (service.uses_huge_pages) environment.push_back(tunables_variable.data());
   environment.push_back(nullptr);
 
