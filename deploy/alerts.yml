@@ -111,7 +111,7 @@ groups:
           summary: In zone {{ $labels.zone }}, {{ $value }} volumes share a server within their spread group.
       - alert: BulkheadRecoveryBudgetExhausted
         expr: >-
-          max by (zone) (bulkhead_recovery_queued_volumes{reason="budget"}) > 0
+          max by (zone) (bulkhead_recovery_queued_volumes{reason=~"budget|copy_count"}) > 0
           and max by (zone) (bulkhead_recovery_stalled_volumes) > 0
         for: 1m
         labels: {severity: ticket}

@@ -135,7 +135,8 @@ std::string suggest_command(const std::string& zone, const pb::RecoveryEntry& en
       reason == "kept_copy") {
     return "bulkhead server list --zone " + zone;
   }
-  if (reason == "hold_down" || reason == "migration_limit" || reason == "budget") {
+  if (reason == "hold_down" || reason == "migration_limit" || reason == "budget" ||
+      reason == "copy_count") {
     return "bulkhead recovery prioritize " + format_volume_id(zone, VolumeId(entry.volume_id()));
   }
   return "";

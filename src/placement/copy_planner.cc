@@ -1,7 +1,6 @@
 #include "placement/copy_planner.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <numbers>
 
@@ -14,6 +13,8 @@ namespace bulkhead::placement {
 namespace {
 
 constexpr std::uint32_t kMaxCopiesPerNode = 64;
+// A search for a target examines this many nodes in the time of an attempt that needs no search.
+constexpr std::size_t kNodesPerAttempt = 4;
 constexpr std::uint32_t kMaxTargetChangeCount = 3;
 // At lower rates the allowance for one block per copy wastes more than 2% of the budget.
 constexpr std::uint64_t kEfficientRate = 256 * kKiB;
@@ -116,11 +117,12 @@ std::vector<Grant> CopyPlanner::plan_copies(const BandwidthLimits& limits, doubl
       get_minimum_copy_seconds(queue_.get_demand().backlog_bytes, limits.zone_peak_rate);
   outbound_loads_.assign(limits.node_caps.size(), {});
   inbound_loads_.assign(limits.node_caps.size(), {});
-  skip_reasons_.assign(limits.node_caps.size(), WaitReason::kBudget);
+  skip_reasons_.assign(limits.node_caps.size(), std::nullopt);
+  full_classes_.clear();
   spare_stream_rates_.assign(limits.node_caps.size(), 0);
   expansions_.clear();
   max_thin_room_bytes_.reset();
-  pass_cost_ = 0;
+  pass_cost_ = cutover_count_ = 0;
   for (const Priority priority : {Priority::kPinned, Priority::kWriter, Priority::kExposed,
                                   Priority::kMove, Priority::kBackground}) {
     if (priority == Priority::kBackground) {
@@ -184,9 +186,29 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
   const auto is_in_slice = [&](NodeIndex source) {
     return slice_.contains(limits_->get_link(source));
   };
+  std::size_t copy_count = 0;
+  std::size_t attempt_count = 0;  // To start a copy.
+  const std::size_t first_cost = pass_cost_;
+  const auto is_search_limited = [&] {
+    return attempt_count + (pass_cost_ - first_cost) / kNodesPerAttempt >= policy_.copies_per_class;
+  };
   const std::size_t examined_count =
       queue_.visit_ready_tasks(priority, is_in_slice, [&](Task& task) {
         if (get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate) return kStop;
+        // A sealed pair is never preempted, and slices bound the standbys.
+        if (!task.is_cutting_over() && !task.is_standby()) {
+          if (copy_count >= policy_.copies_per_class) {
+            full_classes_.push_back(priority);
+            return kStop;
+          }
+          // With that many cutovers the controller is the limit, and more would only wait there.
+          if (!task.assignment &&
+              (is_search_limited() || cutover_count_ >= policy_.copies_per_class)) {
+            skip_reasons_[task.route.source] = WaitReason::kCopyCount;
+            return kSkipSource;
+          }
+          attempt_count += task.assignment ? 0 : 1;
+        }
         task.visited_pass_number = pass_number_;
         // A standby that has caught up ranks first and never finishes, so the queue's order alone
         // would starve the class's moves.
@@ -203,14 +225,19 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
             task.links.source.has_value() == task.assignment.has_value()) {
           changed_tasks.push_back(&task);
         }
+        if (task.assignment && !task.is_standby())
+          ++(task.is_cutting_over() ? cutover_count_ : copy_count);
         if (task.assignment || is_blocking(task.wait_reason)) return kContinue;
         skip_reasons_[task.route.source] = task.wait_reason;
         return kSkipSource;
       });
+  // Polls that fill whole passes would keep the tasks behind them from ever being tried.
+  const std::size_t poll_cost =
+      is_search_limited() ? 1 + (pass_cost_ - first_cost) / std::max(attempt_count, 1UL) : 1;
   pass_cost_ += examined_count;
   for (Task* task : changed_tasks) {
     if (is_blocking(task->wait_reason)) {
-      tracker_.defer_task(*task, task->wait_reason, now);
+      tracker_.defer_task(*task, task->wait_reason, poll_cost, now);
     } else {
       queue_.make_ready(*task, priority);
     }
@@ -227,9 +254,12 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
 
 WaitReason CopyPlanner::get_wait_reason(const Task& task) const {
   if (task.blocked_until || task.visited_pass_number == pass_number_) return task.wait_reason;
+  const WaitReason stop_reason = std::ranges::count(full_classes_, task.priority) != 0
+                                     ? WaitReason::kCopyCount
+                                     : WaitReason::kBudget;
   return !task.assignment && task.route.source < skip_reasons_.size()
-             ? skip_reasons_[task.route.source]
-             : WaitReason::kBudget;
+             ? skip_reasons_[task.route.source].value_or(stop_reason)
+             : stop_reason;
 }
 
 std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
@@ -249,6 +279,11 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
     tracker_.count_lost_member(task);
     assignment.initial_bytes = std::max(
         assignment.remaining_bytes, task.estimate_missing_bytes(zone_.get_node(assignment.target)));
+  }
+  if (task.is_standby()) {
+    assignment.standby_rate =
+        choose_standby_rate(compute_standby_need(assignment),
+                            assignment.is_stream_current ? assignment.standby_rate : 0);
   }
   if (take_spare_stream_rate(task)) return std::nullopt;
   Load& outbound = get_outbound_load(assignment.source);
@@ -375,10 +410,7 @@ std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {
     return std::max(kMinimumRate,
                     limits_->zone_peak_rate / limits_->node_caps.size() / kNegligibleDivisor);
   }
-  // In steps, so that it seldom changes. Most standbys are nearly idle, and the rate that they hold
-  // unused is missing for those that have yet to start.
-  if (task.is_standby())
-    return std::bit_ceil(std::clamp(compute_standby_need(assignment), kEfficientRate / 4, kTiB));
+  if (task.is_standby()) return assignment.standby_rate;
   const auto bytes = static_cast<double>(
       std::clamp(assignment.initial_bytes, task.get_short_copy_bytes() / 4, kMaxVolumeSize));
   const std::uint64_t rate = std::max(

@@ -12,7 +12,8 @@ namespace bulkhead::placement {
 
 // Divides the budget among the ready tasks, and chooses a target for each one that starts. Every
 // pass offers all bandwidth anew in queue order, so preemption needs no further mechanism. Its work
-// follows the number of sources and running copies, and not the length of the queue.
+// follows the number of sources and running copies, which Policy::copies_per_class bounds, and not
+// the length of the queue.
 class CopyPlanner {
  public:
   CopyPlanner(ZoneMap& zone, RecoveryQueue& queue, TaskTracker& tracker, NodeSelector& selector,
@@ -108,6 +109,8 @@ class CopyPlanner {
   std::uint64_t pass_number_ = 0;
   std::size_t foreground_cost_ = 0;
   std::size_t pass_cost_ = 0;
+  std::size_t cutover_count_ = 0;
+  std::vector<Priority> full_classes_;  // Those with Policy::copies_per_class copies.
   const BandwidthLimits* limits_ = nullptr;
   StandbySlice slice_;
   // What the task being planned is charged for each byte of the budget. A standby also pays for
@@ -127,7 +130,8 @@ class CopyPlanner {
   std::vector<Load> outbound_loads_;
   std::vector<Load> inbound_loads_;
   std::vector<std::uint64_t> spare_stream_rates_;  // By source.
-  std::vector<WaitReason> skip_reasons_;  // By source: why its unstarted tasks were skipped.
+  // By source: why its unstarted tasks were skipped.
+  std::vector<std::optional<WaitReason>> skip_reasons_;
   std::vector<Grant> plan_;
   std::vector<Allocation> expansions_;
 };

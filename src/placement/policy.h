@@ -73,6 +73,9 @@ struct Policy {
   // After a correlated failure, how long the lost standbys wait for their servers to return.
   Duration standby_hold_down = std::chrono::minutes(15);
   std::size_t standbys_per_slice = kMaxItemsPerTurn;  // See StandbySlice.
+  // Bounds a planning pass: the copies of one class that run at once, and the tasks and nodes that
+  // a pass examines in order to start them.
+  std::size_t copies_per_class = 32'768;
 };
 
 }  // namespace bulkhead::placement

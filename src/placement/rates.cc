@@ -1,6 +1,7 @@
 #include "placement/rates.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/saturating.h"
 
@@ -28,6 +29,14 @@ std::uint64_t get_rate_within(std::uint64_t peak_rate) {
   };
   return std::min(remove_allowances(subtract_saturating(peak_rate, kSmallestMessageSize), 1),
                   remove_allowances(peak_rate, 2));
+}
+
+// Most standbys are nearly idle, and the rate that they hold unused is missing for those that have
+// yet to start.
+std::uint64_t choose_standby_rate(std::uint64_t needed_rate, std::uint64_t previous_rate) {
+  constexpr std::uint64_t kMinStandbyRate = 64 * kKiB;
+  const std::uint64_t rate = std::bit_ceil(std::clamp(needed_rate, kMinStandbyRate, kTiB));
+  return 2 * rate == previous_rate ? previous_rate : rate;
 }
 
 }  // namespace bulkhead::placement

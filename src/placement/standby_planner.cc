@@ -352,6 +352,9 @@ void StandbyPlanner::evict_surplus_standbys(PairId pair_id, const Node& target) 
 }
 
 void StandbyPlanner::index_standby(PairId pair_id, const Standby& standby) {
+  if (const auto found = standbys_.find(pair_id);
+      found != standbys_.end() && found->second == standby)
+    return;
   unindex_standby(pair_id);
   standbys_[pair_id] = standby;
   by_source_.emplace(standby.source, pair_id);

@@ -58,6 +58,8 @@ class StandbyPlanner {
     NodeIndex target = 0;
     std::uint64_t bytes = 0;  // Of the target's allowance.
     double benefit = 0;
+
+    bool operator==(const Standby&) const = default;
   };
   // A pair under review.
   struct Option {

@@ -36,6 +36,10 @@ Explanation explain_wait(const Scheduler& scheduler, const Task& task) {
   switch (reason) {
     case WaitReason::kBudget:
       break;
+    case WaitReason::kCopyCount:
+      return {"copy_count",
+              "The zone runs as many copies and cutovers at once as it can. If the number of "
+              "degraded volumes does not fall, check the controller."};
     case WaitReason::kSourceBusy:
       return {"source_busy", "The source server is at its bandwidth cap with earlier copies."};
     case WaitReason::kTargetBusy:

@@ -43,6 +43,7 @@ enum class MoveReason : std::uint8_t {
 enum class WaitReason : std::uint8_t {
   // The task stays ready, because any copy's end may free the bandwidth.
   kBudget,
+  kCopyCount,  // See Policy::copies_per_class.
   kSourceBusy,
   kTargetBusy,
   kUnreachable,  // Another copy of its source probes whether a target answers.
@@ -97,7 +98,8 @@ struct Assignment {
   std::uint64_t initial_bytes = 0;
   std::uint64_t remaining_bytes = 0;
   std::uint64_t written_bytes_per_second = 0;
-  std::uint64_t usable_rate = 0;  // See CopyReport.usable_bytes_per_second.
+  std::uint64_t standby_rate = 0;  // What the standby has last asked for.
+  std::uint64_t usable_rate = 0;   // See CopyReport.usable_bytes_per_second.
   bool is_cutting_over = false;
   bool has_target_answered = false;
   bool is_stream_current = false;

@@ -520,11 +520,12 @@ void TaskTracker::update_task(Task& task, Time now) {
 
 // No single event ends a lack of space or of targets, so these tasks poll. Each poll updates the
 // task twice.
-void TaskTracker::defer_task(Task& task, WaitReason reason, Time now) {
+void TaskTracker::defer_task(Task& task, WaitReason reason, std::size_t poll_cost, Time now) {
   const Duration delay = task.exclusions.empty() ? kReportInterval : kCheckInterval;
   const std::size_t task_count =
       task.is_standby() ? queue_.get_size() : queue_.get_size_without_standbys();
-  queue_.block_task(task, task.priority, reason, now + delay + get_work_interval(2 * task_count));
+  queue_.block_task(task, task.priority, reason,
+                    now + delay + get_work_interval(2 * poll_cost * task_count));
 }
 
 void TaskTracker::wake_tasks(Time now) {

@@ -51,8 +51,9 @@ class TaskTracker {
   void clear_assignment(Task& task, Time now);
   // Removes the task, blocks it or makes it ready, according to its current state.
   void update_task(Task& task, Time now);
-  // Blocks a ready task that cannot start for `reason`, and tries it again later.
-  void defer_task(Task& task, WaitReason reason, Time now);
+  // Blocks a ready task that cannot start for `reason`, and tries it again later. `poll_cost` is
+  // the number of items that an attempt examines.
+  void defer_task(Task& task, WaitReason reason, std::size_t poll_cost, Time now);
   void wake_tasks(Time now);
 
   // Whether anything that the plan depends on has changed since the previous call.

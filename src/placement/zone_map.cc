@@ -233,13 +233,15 @@ void ZoneMap::apply_inventory(Node& node, const pb::NodeReport& report, Time now
   if (has_pair_changed || !report.has_changes()) count_peers(node);
 }
 
-void ZoneMap::count_peers(Node& node) {
+void ZoneMap::count_peers(Node& node) const {
+  std::vector<std::uint8_t> is_peer(nodes_.size());
   node.peers.clear();
   node.primary_excess = 0;
   for (const ReportedReplica& replica : node.replicas) {
-    add_peer(node, replica.peer);
+    if (std::exchange(is_peer[replica.peer], 1) == 0) node.peers.push_back(replica.peer);
     node.primary_excess += replica.is_primary ? 1 : -1;
   }
+  std::ranges::sort(node.peers);
 }
 
 std::vector<NodeIndex> ZoneMap::intern_nodes(

@@ -166,7 +166,7 @@ class ZoneMap {
   ReportedReplica to_replica(const pb::ReplicaReport& report, double default_write_seconds,
                              Time now);
   void apply_inventory(Node& node, const pb::NodeReport& report, Time now);
-  static void count_peers(Node& node);
+  void count_peers(Node& node) const;
   void set_unreachable_nodes(Node& node, const std::vector<NodeIndex>& indexes, Time now);
   std::vector<NodeIndex> intern_nodes(const google::protobuf::RepeatedField<std::uint64_t>& ids);
   void derive_health(Node& node, Time now);

@@ -14,6 +14,13 @@ using std::chrono::seconds;
 constexpr std::uint64_t kNumberBase = 1000;
 constexpr std::uint64_t kRate = 10 * kMiB;
 
+TEST(StandbyRateTest, RisesAtOnceAndFallsOnlyByTwoSteps) {
+  EXPECT_EQ(choose_standby_rate(0, 0), 64 * kKiB);
+  EXPECT_EQ(choose_standby_rate(kMiB + 1, kMiB), 2 * kMiB);
+  EXPECT_EQ(choose_standby_rate(kMiB / 4 + 1, kMiB), kMiB);
+  EXPECT_EQ(choose_standby_rate(kMiB / 4, kMiB), kMiB / 4);
+}
+
 RC_GTEST_PROP(PeakRateTest, RateWithinIsTheInverseOfPeakRate, ()) {
   const auto peak_rate = *rc::gen::inRange<std::uint64_t>(0, kTiB) >> *rc::gen::inRange(0, 32);
   const std::uint64_t rate = get_rate_within(peak_rate);

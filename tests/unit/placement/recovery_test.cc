@@ -366,6 +366,32 @@ TEST_F(RecoveryTest, WorkDuringALinkCutDoesNotGrowWithTheNumberOfVolumes) {
   EXPECT_LT(scheduler.get_planner().get_pass_cost(), 40 * 40);
 }
 
+// The budget and the links would allow all copies at once, and the controller is slower still.
+TEST_F(RecoveryTest, CopyCountBoundsEachPassAndTheCutoversInFlight) {
+  constexpr std::size_t kCopyLimit = 50;
+  options_.server_count = 30;
+  options_.commits_per_second = 500;
+  options_.policy.copies_per_class = kCopyLimit;
+  options_.settings.is_standby_enabled = false;
+  auto& zone = create_zone();
+  create_volumes(6000, 256 * kKiB, kBusyRate);
+  for (std::size_t server = 0; server < 3; ++server) zone.set_server_up(server, false);
+  zone.run_for(seconds(2));
+  EXPECT_GT(get_status().queued_count_by_reason().at("copy_count"), 500);
+  std::size_t max_copy_count = 0;
+  std::size_t max_cost = 0;
+  const auto are_copies_finished = [&] {
+    std::size_t copy_count = 0;
+    for (const FluidZone::Server& server : zone.get_servers()) copy_count += server.copies.size();
+    max_copy_count = std::max(max_copy_count, copy_count);
+    max_cost = std::max(max_cost, zone.get_scheduler().get_planner().get_pass_cost());
+    return zone.get_scheduler().get_queue().get_demand().degraded_count == 0;
+  };
+  EXPECT_TRUE(zone.run_until(are_copies_finished, seconds(10)));
+  EXPECT_LE(max_copy_count, 3 * kCopyLimit);
+  EXPECT_LE(max_cost, 10 * kCopyLimit);
+}
+
 TEST_F(RecoveryTest, VolumeThatLeavesCrashedServersBehindIsCopiedSlowly) {
   auto& zone = create_zone();
   const PairId id = create_volumes(1, kMiB, kBusyRate);
