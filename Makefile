@@ -32,7 +32,7 @@ TYPED_PYTHON_SOURCES = $(filter-out tests/integration/% %/conftest.py,\
 
 build: install-build-packages
 	$(CONFIGURE) release -B $(BUILD_DIRECTORY)
-	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target bulkhead
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target bulkhead bulkhead-csi
 
 build-all: install-test-packages
 	$(CONFIGURE) release -B $(BUILD_DIRECTORY)

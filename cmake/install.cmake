@@ -9,7 +9,7 @@ install(CODE "
                   OUTPUT_FILE \"${completion_script}\" COMMAND_ERROR_IS_FATAL ANY)"
   COMPONENT runtime)
 install(FILES ${completion_script} DESTINATION share/bash-completion/completions COMPONENT runtime)
-install(TARGETS bulkhead COMPONENT runtime)
+install(TARGETS bulkhead bulkhead-csi COMPONENT runtime)
 install(PROGRAMS tools/demo/demo.py TYPE BIN RENAME bulkhead-demo COMPONENT runtime)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system COMPONENT runtime)
 install(DIRECTORY deploy/udev/ DESTINATION lib/udev/rules.d COMPONENT runtime)

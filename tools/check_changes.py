@@ -63,7 +63,8 @@ def main() -> None:
     needs_simulator = bool(components & SIMULATED_COMPONENTS)
 
     run_command("cmake", "--build", options.build_directory, "-j", options.jobs, "--target",
-                "bulkhead", "bulkhead-test", *test_programs, *["bulkhead-sim"] * needs_simulator)
+                "bulkhead", "bulkhead-csi", "bulkhead-test", *test_programs,
+                *["bulkhead-sim"] * needs_simulator)
     prefixes = test_programs + [f"model_{path.stem}" for path in select_paths(paths, "spec/*.pml")]
     if prefixes:
         run_command("ctest", "--test-dir", options.build_directory, "-j", options.jobs,

@@ -4,7 +4,7 @@ import contextlib
 import re
 import shutil
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from harness.cli import BINARY_DIRECTORY, REPOSITORY_ROOT
@@ -61,18 +61,20 @@ def install_client_config(root: Path, cluster: Cluster) -> None:
     (root / "client.toml").chmod(0o600)
 
 
-def list_network_options(cluster: Cluster) -> list[str]:
+def list_network_options(cluster: Cluster, other_addresses: Sequence[str] = ()) -> list[str]:
     """The guest's network is 127.0.0.0/8, in which only the cluster's ports exist."""
-    relays = "".join(
-        f",guestfwd=tcp:{process.address}-cmd:socat -lf /dev/null - TCP:{process.address},,nodelay"
-        for process in cluster.list_processes() if process.role in ("api", "controller", "server"))
+    addresses = [process.address for process in cluster.list_processes()
+                 if process.role in ("api", "controller", "server")]
+    relays = "".join(f",guestfwd=tcp:{address}-cmd:socat -lf /dev/null - TCP:{address},,nodelay"
+                     for address in (*addresses, *other_addresses))
     return ["-netdev", f"user,id=relay,restrict=on,net=127.0.0.0/8{relays}",
             "-device", "virtio-net-pci,netdev=relay,romfile="]
 
 
 @contextlib.contextmanager
-def start_ublk_host(cluster: Cluster, directory: Path,
-                    kernel: Kernel = UBLK_KERNEL) -> Iterator[LinuxGuest]:
+def start_ublk_host(cluster: Cluster, directory: Path, kernel: Kernel = UBLK_KERNEL,
+                    memory_size: str = "768",
+                    other_addresses: Sequence[str] = ()) -> Iterator[LinuxGuest]:
     """The guest has fio, and a `bulkhead` command that reaches the cluster and its own agent."""
     root = directory / "initramfs"
     install_systemd_and_agent(root, cluster.get_process("agent-1").config_path.parent)
@@ -83,8 +85,8 @@ def start_ublk_host(cluster: Cluster, directory: Path,
     install_client_config(root, cluster)
     copy_programs(["/usr/bin/fio", "/sbin/blkdiscard"], root)
     log_path = directory / "agent.log"
-    options = ["-m", "768", "-smp", "2", "-cpu", "max", "-serial", f"file:{log_path}",
-               *list_network_options(cluster)]
+    options = ["-m", memory_size, "-smp", "2", "-cpu", "max", "-serial", f"file:{log_path}",
+               *list_network_options(cluster, other_addresses)]
     with LinuxGuest(directory, options, kernel) as guest:
         start_systemd(guest)
         guest.run_command("dmesg -n 2")  # The kernel's errors would mix with the commands' output.

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness.cli import BINARY_DIRECTORY, REPOSITORY_ROOT
+from harness.packages import update_package_lists
 
 
 @dataclass(frozen=True)
@@ -36,12 +37,7 @@ KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests 
 
 
 def download_package(metapackage_name: str, directory: Path) -> Path:
-    """Uses package lists of its own: the machine's may be absent or stale, and belong to root."""
-    (directory / "lists").mkdir()
-    options = ["-qq", "-o", f"Dir::State::Lists={directory}/lists", "-o", f"Dir::Cache={directory}",
-               "-o", "Acquire::Languages=none", "-o", "Acquire::Retries=3"]
-    # An unreachable third-party source fails the update, but not the download.
-    subprocess.run(["apt-get", *options, "update"])
+    options = update_package_lists(directory)
     dependencies = subprocess.check_output(
         ["apt-cache", *options, "depends", metapackage_name], text=True)
     package_name = re.findall(r"Depends: (linux-image-\d\S+)", dependencies)[0]

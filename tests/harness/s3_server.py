@@ -1,6 +1,5 @@
 """MinIO on loopback. It checks the signature and the payload hash of every request."""
 
-import fcntl
 import json
 import os
 import secrets
@@ -11,34 +10,18 @@ from pathlib import Path
 from urllib.parse import urlencode
 from xml.etree import ElementTree
 
-from harness.cli import BINARY_DIRECTORY
+from harness.packages import install_conda_packages
 from harness.waiting import wait_until
 
 BUCKET = "backups"
 REGION = "test-1"
 
 
-class MissingProgramError(RuntimeError):
-    pass
-
-
 def find_minio() -> Path:
     """Unless it is in PATH, installs conda-forge's build into the build directory."""
     if program := shutil.which("minio"):
         return Path(program)
-    prefix = BINARY_DIRECTORY.parent / "minio"
-    with open(prefix.with_suffix(".lock"), "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (prefix / "bin" / "minio").exists():
-            if not shutil.which("micromamba"):
-                raise MissingProgramError(
-                    "the S3 tests need MinIO: put `minio` in PATH, or install micromamba, which "
-                    "then fetches minio-server from conda-forge")
-            shutil.rmtree(prefix, ignore_errors=True)
-            subprocess.run(["micromamba", "create", "--quiet", "--yes", "--prefix", prefix,
-                            "--override-channels", "--channel", "conda-forge", "minio-server"],
-                           check=True, timeout=600)
-    return prefix / "bin" / "minio"
+    return install_conda_packages("minio", ["minio-server"]) / "minio"
 
 
 class S3Server:

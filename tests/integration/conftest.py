@@ -8,7 +8,8 @@ from typing import Any
 import pytest
 
 from harness import Cluster
-from harness.s3_server import MissingProgramError, S3Server
+from harness.packages import MissingProgramError, install_conda_packages
+from harness.s3_server import S3Server
 
 QUOTED_LOG_LINE_COUNT = 15
 
@@ -75,6 +76,19 @@ def s3_server(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[S3Ser
     with server:
         yield server
     shutil.rmtree(server.directory / "data")
+
+
+@pytest.fixture
+def orchestrator_directory() -> Path:
+    """The programs of Kubernetes and Nomad."""
+    try:
+        return install_conda_packages("orchestrators", [
+            "kubernetes-server=1.34", "kubernetes-node=1.34", "kubernetes-client=1.34",
+            "nomad=1.11"])
+    except MissingProgramError as error:
+        if os.environ.get("BULKHEAD_REQUIRE_ORCHESTRATORS"):
+            raise
+        pytest.skip(str(error))
 
 
 @pytest.fixture

@@ -1,0 +1,68 @@
+# The CSI driver
+
+No orchestrator could use Bulkhead. A driver's calls are repeated at any point, by a caller that trusts each success, so the work was to decide where
+its state lies and when it may write to a volume.
+
+## A program of its own
+
+Linking gRPC, libnbd and libnl into `bulkhead` was measured with the development build, in 100 alternating runs:
+
+| | Without | With |
+|---|---|---|
+| Processor time of `bulkhead --version`, median | 26 ms | 35 ms |
+| Resident memory before the configuration is read | 23.3 MB | 27.8 MB |
+| Its anonymous part | 2.8 MB | 3.5 MB |
+| Shared objects | 77 | 102 |
+
+That is a third more for each command, and 0.6 GB for 1,000 daemons. `bulkhead csi` therefore executes `bulkhead-csi`.
+
+## No state in the plugin
+
+- **Creates.** A listed volume may be a clone that will still fail, so a repeated call must repeat the API's create with the same idempotency key. A key derived
+  from the name fails when the name is used again, because a deleted volume remembers its key for an hour. The key is random, and is stored in a label of the volume.
+- **Order.** Attach, detach, resize and delete carry the volume's revision, so a dead plugin's request cannot overtake its successor's.
+- **The fence.** A detached volume still gets a detach call, which waits for a pending fence. Only a volume that another agent holds needs none, since that attach has waited.
+- **NBD devices.** A file that records `/dev/nbdN` can be stale, and would then name another volume's device. The kernel can store an identifier with the device,
+  but Debian 12's `nbd-client` cannot set it, so the plugin sends the netlink message itself.
+- **Snapshot names** are unique only within a volume. Checking the others would take one call for each volume, and make a snapshot wait for every zone.
+
+## Formatting
+
+| Option | Problem |
+|---|---|
+| Format if `blkid` finds nothing | It also finds nothing on an unreadable device, or after a damaged superblock |
+| Read the whole volume | Minutes to hours |
+| Ask for the allocation map | NBD has one, but ublk has none |
+| Format only zeros, with `mkfs` on the device | An interrupted `mkfs` leaves neither zeros nor a file system, so the volume is stuck. A marker has no block that both `mkfs` programs leave alone |
+| **Format only zeros, with `mkfs` on a sparse file** | Chosen. The plugin copies the file's data, and the superblock replaces its marker in one write |
+
+The node reads nine samples of 1 MiB. The controller plugin adds whether the servers report any data, which covers the rest of the volume as of the attach.
+
+## Times
+
+`PYTHONPATH=tests python3 -m bench.csi_calls`, with the development build and nbdfuse, at a load average of 72 on 32 cores. The figures are the median and the
+maximum of five runs in milliseconds, and include about 15 ms of the Python client.
+
+| Call | ext4, 1 GiB | ext4, 1 TiB | XFS, 1 GiB | XFS, 1 TiB |
+|---|---|---|---|---|
+| Create | 56, 188 | 64, 87 | 45, 46 | 53, 79 |
+| Attach | 42, 75 | 41, 75 | 51, 69 | 51, 76 |
+| First stage, with formatting | 368, 478 | 4,746, 5,113 | 304, 354 | 1,612, 2,004 |
+| Later stage | 138, 175 | 202, 222 | 224, 297 | 189, 318 |
+| Publish | 18, 72 | 18, 34 | 16, 36 | 28, 43 |
+| Snapshot | 58, 113 | 83, 86 | 56, 63 | 67, 108 |
+| Expand to twice the size | 40, 100 | 51, 71 | 61, 170 | 108, 2,228 |
+| Stage that grows the file system | | | 248, 297 | 710, 2,777 |
+| Detach | 54, 83 | 67, 73 | 39, 71 | 39, 84 |
+
+## Run by hand
+
+csi-sanity 5.4.0 passes 74 of the 75 specs that apply. The other demands the error for a snapshot name that another volume has.
+
+## What failed in the tests
+
+The plugin assumed that kubelet repeats a failed registration. It does so only for a new socket, so a plugin that started during an upgrade of the agent stayed
+unregistered, and its node could neither mount nor unmount. The plugin now replaces its registration socket after each refusal.
+
+runc's `NoPivotRoot`, the usual way to run containers from an initramfs, unmounted the guest's `/proc` as soon as a container had a shared mount. The guest
+runs kubelet and containerd in a bind mount of its root instead.

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "csi/block_device.h"
+
+namespace bulkhead::csi {
+
+struct FileSystem {
+  std::string name;
+  std::uint64_t minimum_size;
+  std::size_t magic_offset;
+  std::string magic;
+  std::vector<std::string> format_command;  // The image's path follows.
+  std::vector<std::string> mount_options;
+};
+
+// The empty name selects ext4. Fails with INVALID_ARGUMENT.
+Result<const FileSystem*> find_file_system(std::string_view name);
+
+struct FormatPolicy {
+  std::string requested_name;  // If it is empty, any existing file system is accepted.
+  bool is_read_only = false;
+  bool has_data = false;                  // As the servers reported at the attach.
+  std::filesystem::path image_directory;  // For a sparse, unnamed file.
+};
+
+// Returns the device's file system, and first creates it if the device is blank. A device that
+// cannot be read, or has other content, is an error and stays unchanged. An interrupted call can be
+// repeated on any node.
+Result<const FileSystem*> ensure_file_system(BlockDevice& device, const FormatPolicy& policy);
+
+// Grows the file system that is mounted read-write at `mount_path` to the size of its device.
+Status grow_file_system(const std::filesystem::path& device_path,
+                        const std::filesystem::path& mount_path);
+
+// Any failure is INTERNAL, and quotes the program's output.
+Status run_tool(const std::vector<std::string>& arguments);
+
+}  // namespace bulkhead::csi
