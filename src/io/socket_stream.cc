@@ -176,9 +176,14 @@ void SocketStream::resume_reading() {
 void SocketStream::start_receive() {
   if (receive_id_ != 0 || has_input_ended_) return;
   if (state_ == State::kOpen && assembler_.get_missing_bytes().size() >= kMinDirectReceiveSize)
-    return start_direct_receive();
+    return start_direct_receive(tls_ ? 0 : MSG_WAITALL);
+  // One receive is a turn's batch, which shares a log write and the replies' system calls. This one
+  // does not wait, or an idle connection would keep its buffer (journal/batching.md).
+  if (state_ == State::kOpen && tls_ && last_receive_size_ >= ReceiveBuffers::kSize)
+    return start_direct_receive(MSG_DONTWAIT);
+  const bool expects_data = last_receive_size_ >= ReceiveBuffers::kSize / 2;
   receive_id_ = loop_.get_ring().start_receive(
-      socket_.get(), has_more_input_, [self = shared_from_this()](int result, std::uint32_t flags) {
+      socket_.get(), expects_data, [self = shared_from_this()](int result, std::uint32_t flags) {
         EventLoop& loop = self->loop_;
         self->received_ = loop.get_ring().take_received_bytes(result, flags, loop.get_time());
         if (result == -ENOBUFS) {
@@ -193,14 +198,13 @@ void SocketStream::start_receive() {
       });
 }
 
-void SocketStream::start_direct_receive() {
+void SocketStream::start_direct_receive(int flags) {
   const Buffer ciphertext = Buffer::allocate(tls_ ? kCiphertextReceiveSize : 0);
   const std::span<std::uint8_t> target =
       tls_ ? ciphertext.as_span() : assembler_.get_missing_bytes();
   receive_id_ = loop_.get_ring().start_operation(
       [&](io_uring_sqe* entry) {
-        io_uring_prep_recv(entry, socket_.get(), target.data(), target.size(),
-                           tls_ ? 0 : MSG_WAITALL);
+        io_uring_prep_recv(entry, socket_.get(), target.data(), target.size(), flags);
       },
       [self = shared_from_this(), ciphertext](int result, std::uint32_t) {
         if (result > 0 && ciphertext.empty()) self->assembler_.mark_filled(result);
@@ -212,7 +216,7 @@ void SocketStream::start_direct_receive() {
 bool SocketStream::is_anonymous_caller() const { return is_accepted_ && tls_ && !peer_identity_; }
 
 void SocketStream::handle_receive(int result) {
-  if (result > 0 || !is_anonymous_caller() || state_ == State::kClosed)
+  if (result > 0 || result == -EAGAIN || !is_anonymous_caller() || state_ == State::kClosed)
     return process_receive(result);
   // Callers of the API can close by the thousand at once, and like their handshakes this must not
   // delay the other connections (journal/api-bulkheads.md).
@@ -223,11 +227,11 @@ void SocketStream::process_receive(int result) {
   receive_id_ = 0;
   if (state_ == State::kClosed) return release_idle_socket();
   if (state_ == State::kReleasing) return finish_release();
+  last_receive_size_ = std::max(result, 0);
   if (is_retryable(result)) return start_receive();
   if (result < 0) return state_ == State::kLingering ? close({}) : close_with_system_error(-result);
   has_input_ended_ = result == 0;
   is_fin_received_ = has_input_ended_ && has_received_fin(socket_.get());
-  has_more_input_ = result >= static_cast<int>(ReceiveBuffers::kSize / 2);
   if (state_ != State::kHandshaking) return process_input();
   if (!has_input_ended_) return schedule_handshake_step();
   close(make_error(StatusCode::kUnavailable, "{} closed the connection during the TLS handshake",

@@ -80,7 +80,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   void finish_connecting();
 
   void start_receive();
-  void start_direct_receive();
+  void start_direct_receive(int flags);
   [[nodiscard]] bool is_anonymous_caller() const;
   void handle_receive(int result);
   void process_receive(int result);
@@ -127,7 +127,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   std::size_t read_size_ = 0;
   Ring::OperationId receive_id_ = 0;
   bool is_paused_ = false;
-  bool has_more_input_ = false;
+  std::size_t last_receive_size_ = 0;
   bool has_input_ended_ = false;
   bool is_fin_received_ = false;
   bool sends_fin_on_exit_ = false;

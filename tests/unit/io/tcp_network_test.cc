@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "io/frame_codec.h"
+#include "io/receive_buffers.h"
 #include "io/threaded_network.h"
 #include "tests/unit/io/loop_test_base.h"
 #include "tests/unit/security/test_pki.h"
@@ -118,6 +119,30 @@ TEST_P(EncryptionTest, EchoesFramesInPlaintextOnlyIfBothEndsAllowIt) {
   EXPECT_EQ(server_->get_peer(), (Identity{Role::kAgent, "", "agent"}));
   EXPECT_EQ(wire_bytes_.find(frames[0].first) != std::string::npos,
             client_mode != Encryption::kAlways && server_mode != Encryption::kAlways);
+}
+
+TEST_F(TcpNetworkTest, OneTurnReceivesABacklogOfSmallFramesBeyondARingBuffer) {
+  start_echo_server();
+  connect({address_, Role::kServer, "a"});
+  // The first round opens the TCP window. In between, the connection is idle.
+  std::size_t max_batch_size = 0;
+  for (int round = 0; round < 4; ++round) {
+    std::size_t frame_count = 0;
+    std::size_t batch_size = 0;
+    Timer turn_timer(*loop_);
+    client_->set_handlers({.on_frame = [&](const Frame& frame) {
+      ++frame_count;
+      max_batch_size = std::max(max_batch_size, batch_size += frame.payload.size());
+      turn_timer.start(Duration::zero(), [&] { batch_size = 0; });
+    }});
+    client_->pause_reading();
+    for (int index = 0; index < 256; ++index) send("x", std::string(kBlockSize, 'y'));
+    run_for(std::chrono::milliseconds(50));
+    client_->resume_reading();
+    ASSERT_TRUE(run_until([&] { return frame_count == 256; }));
+    run_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_GT(max_batch_size, 3 * ReceiveBuffers::kSize / 2);
 }
 
 TEST_F(TcpNetworkTest, RefusesPeerWithWrongRoleOrZone) {
