@@ -18,6 +18,8 @@ constexpr std::size_t kNodesPerAttempt = 4;
 constexpr std::uint32_t kMaxTargetChangeCount = 3;
 // At lower rates the allowance for one block per copy wastes more than 2% of the budget.
 constexpr std::uint64_t kEfficientRate = 256 * kKiB;
+// The grants of standbys with fewer writes are too small for their spare rate to matter.
+constexpr std::uint64_t kBusyStandbyRate = kMiB;
 // A copy's window follows its rate, so a lower limit would be confirmed by itself.
 constexpr std::uint64_t kMinUsableRate = 64 * kKiB;
 // A rate divided by this is negligible: it is the rate of a copy that only exchanges control
@@ -51,6 +53,14 @@ double get_minimum_copy_seconds(std::uint64_t backlog_bytes, std::uint64_t zone_
 // Enough to catch up by the next report, and to follow the writes with half as much to spare.
 std::uint64_t compute_standby_need(const Assignment& assignment) {
   return 2 * assignment.remaining_bytes + 3 * assignment.written_bytes_per_second / 2;
+}
+
+// What keeps a busy standby from falling behind: an eighth more than its writes, for the headers on
+// the wire. In steps of at most an eighth, so that it seldom changes.
+std::uint64_t compute_standby_base_rate(const Assignment& assignment) {
+  const std::uint64_t rate =
+      2 * assignment.remaining_bytes + 9 * assignment.written_bytes_per_second / 8;
+  return round_up(rate, std::bit_floor(rate) / 8);
 }
 
 pb::CopyGrant::Purpose get_purpose(const Task& task) {
@@ -154,9 +164,13 @@ void CopyPlanner::finish_foreground() {
 
 void CopyPlanner::expand_grants(std::optional<Priority> priority) {
   for (Allocation& allocation : expansions_) {
-    if (allocation.priority == priority.value_or(allocation.priority))
-      raise_grant(plan_[allocation.plan_index], allocation, allocation.useful_rate);
+    if (allocation.priority != priority.value_or(allocation.priority)) continue;
+    charge_factor_ = allocation.charge_factor;
+    move_share_ = allocation.move_share;
+    raise_grant(plan_[allocation.plan_index], allocation, allocation.useful_rate);
   }
+  charge_factor_ = 1;
+  move_share_ = 0;
 }
 
 // The standbys of the other slices use the same targets. They count for at most half of a target's
@@ -304,8 +318,20 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   Allocation allocation{plan_.size(), task.priority};
   if (assignment.usable_rate != 0 && !task.is_standby())
     allocation.usable_rate = std::max(assignment.usable_rate, kMinUsableRate);
-  raise_grant(grant, allocation, get_requested_rate(task));
+  const std::uint64_t requested_rate = get_requested_rate(task);
+  // Its spare rate waits until every standby has its base rate, or the last would get nothing.
+  const bool is_busy_standby = task.is_standby() && task.priority == Priority::kBackground &&
+                               assignment.written_bytes_per_second >= kBusyStandbyRate;
+  raise_grant(grant, allocation,
+              is_busy_standby ? std::min(requested_rate, compute_standby_base_rate(assignment))
+                              : requested_rate);
   if (grant.rate == 0) return WaitReason::kSourceBusy;
+  if (is_busy_standby) {
+    allocation.useful_rate = requested_rate;
+    allocation.charge_factor = charge_factor_;
+    allocation.move_share = move_share_;
+    expansions_.push_back(allocation);
+  }
   grant.base_rate = grant.rate;
   if (task.is_standby() && assignment.is_stream_current) {
     spare_stream_rates_[assignment.source] +=

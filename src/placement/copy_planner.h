@@ -55,6 +55,9 @@ class CopyPlanner {
     // further copy there would only slow it down.
     std::uint64_t usable_rate = std::numeric_limits<std::uint64_t>::max();
     std::uint64_t link_rate = 0;
+    // As charge_factor_ and move_share_ were for its task.
+    std::uint64_t charge_factor = 1;
+    double move_share = 0;
   };
 
   Load& get_outbound_load(NodeIndex node) { return outbound_loads_[limits_->get_link(node)]; }

@@ -1,6 +1,7 @@
 #include "placement/scheduler.h"
 
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "placement/stall_forecast.h"
@@ -425,7 +426,8 @@ class ManyStreamsTest : public SchedulerTest {
         copy.set_is_listed(true);
         copy.set_state(pb::CopyReport::CAUGHT_UP);
         copy.set_stream_state(is_lagging ? pb::CopyReport::LAGGING : pb::CopyReport::CURRENT);
-        copy.set_written_bytes_per_second(is_lagging ? 512 * kKiB : 0);
+        copy.set_written_bytes_per_second(is_lagging ? 512 * kKiB
+                                                     : write_rates_[grant.volume_id()]);
       }
     }
   }
@@ -438,6 +440,7 @@ class ManyStreamsTest : public SchedulerTest {
 
   pb::Grants grants_;
   std::uint64_t lagging_id_ = 0;
+  std::map<std::uint64_t, std::uint64_t> write_rates_;  // By volume id.
 };
 
 TEST_F(ManyStreamsTest, CurrentStreamsShareTheGrantsOfTheirSource) {
@@ -453,6 +456,33 @@ TEST_F(ManyStreamsTest, StreamWithoutAGrantOfItsOwnGetsOneWhenItLags) {
   run_streams(milliseconds(500));
   EXPECT_GE(sum_rates(), kMiB);
   EXPECT_EQ(scheduler_.get_queue().get_demand().current_standby_count, kStandbyCount - 1);
+}
+
+// Standbys may use a quarter of the source's link, which is 25 MiB/s.
+class BusyStreamsTest : public ManyStreamsTest {
+ protected:
+  static constexpr std::uint64_t kWriteRate = 3 * kMiB;
+
+  // Returns the rates that the busy streams are granted.
+  std::vector<std::uint64_t> run_busy_streams(std::uint64_t stream_count) {
+    scheduler_.set_settings({.budget = {.is_fraction = false, .value = 64.0 * kMiB}}, now_);
+    for (std::uint64_t id = 1; id <= stream_count; ++id) write_rates_[id] = kWriteRate;
+    run_streams(seconds(10));
+    std::vector<std::uint64_t> rates(stream_count);
+    for (const pb::CopyGrant& grant : grants_.copies()) {
+      if (grant.volume_id() <= stream_count)
+        rates[grant.volume_id() - 1] = grant.bytes_per_second();
+    }
+    return rates;
+  }
+};
+
+TEST_F(BusyStreamsTest, EachGetsItsWriteRateBeforeAnyGetsASpareRate) {
+  EXPECT_THAT(run_busy_streams(6), testing::Each(testing::Ge(kWriteRate)));
+}
+
+TEST_F(BusyStreamsTest, TheyGetASpareRateIfTheLinkHasRoom) {
+  EXPECT_THAT(run_busy_streams(2), testing::Each(8 * kMiB));
 }
 
 class SharedRackTest : public SchedulerTest {
