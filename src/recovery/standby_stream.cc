@@ -62,9 +62,10 @@ void StandbyStream::observe_append(ByteRange range, const Buffer& data) {
   for (std::uint64_t start = 0; start < data.size();) {
     const std::uint64_t offset = range.offset + start;
     const std::uint64_t length = std::min(data.size() - start, kChunkSize - offset % kChunkSize);
-    // A slice would keep its whole allocation, of which the queue does not know the size.
+    // A smaller write may be a slice of a receive buffer, all of which the queue would keep.
+    const Buffer part = data.slice(start, length);
     push_entry(sequence, {offset, length},
-               Buffer::copy_from(data.as_span().subspan(start, length)));
+               data.size() >= kChunkSize ? part : Buffer::copy_from(part.as_span()));
     start += length;
   }
   written_bytes_ += data.size();
