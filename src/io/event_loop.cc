@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/check.h"
+#include "common/object_cache.h"
 #include "io/busy_poll_policy.h"
 #include "io/mailbox.h"
 #include "io/processor_load.h"
@@ -116,6 +117,7 @@ struct EventLoop::State {
   // Returns the memory of a past burst to the system.
   void trim_memory(Time now) {
     next_trim = now + kTrimInterval;
+    reset_object_cache(/*is_enabled=*/true);
     const std::size_t pooled_bytes = Buffer::trim_pool();
     peak_pooled_bytes = std::max(peak_pooled_bytes, pooled_bytes);
     if (peak_pooled_bytes > kMiB && pooled_bytes < kMiB / 2) {
@@ -168,6 +170,7 @@ EventLoop::~EventLoop() {
 
 void EventLoop::run() {
   State& state = *state_;
+  reset_object_cache(/*is_enabled=*/true);
   state.run_deferred_work();
   Time turn_start = read_clock();
   while (!state.mailbox->take_stop_request()) {
@@ -186,6 +189,7 @@ void EventLoop::run() {
   }
   state.record_turn(turn_start, read_clock());
   state.ring->submit_and_wait(Duration::zero());
+  reset_object_cache(/*is_enabled=*/false);
 }
 
 Duration EventLoop::get_longest_turn() const { return std::ranges::max(state_->longest_turns); }
