@@ -19,6 +19,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Zone {{ $labels.zone }} has snapshots that no running member holds intact.
+      - alert: BulkheadGroupSnapshotPending
+        expr: max by (zone) (bulkhead_zone_longest_group_snapshot_wait_seconds) > 600
+        labels: {severity: ticket}
+        annotations:
+          summary: A group snapshot in zone {{ $labels.zone }} has waited over 10 minutes for one of its volumes.
       - alert: BulkheadServerAwaited
         expr: max by (zone, awaited_server) (bulkhead_zone_awaiting_pairs) > 0
         for: 30s

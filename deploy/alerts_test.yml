@@ -123,6 +123,16 @@ tests:
         eval_time: 6m
         exp_samples: [{labels: '{alertname="BulkheadSnapshotsUnavailable",zone="a"}', value: 1}]
 
+  - name: group snapshots
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_zone_longest_group_snapshot_wait_seconds{zone="a"}', values: 0+60x20}
+      - {series: 'bulkhead_zone_longest_group_snapshot_wait_seconds{zone="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="BulkheadGroupSnapshotPending",zone="a"}', value: 1}]
+
   - name: kept copies
     interval: 1m
     input_series:

@@ -547,6 +547,64 @@ paths:
   /v1/zones/{zone}/volumes/{name}/snapshots/{snapshot}/attach:
     parameters: [*timeout, *zone, *name, *snapshot]
     post: {<<: *attach_snapshot, operationId: attach_snapshot_by_name}
+  /v1/zones/{zone}/snapshot-groups:
+    parameters: [*timeout, *zone]
+    get:
+      operationId: list_snapshot_groups
+      summary: List a tenant's group snapshots in a zone
+      parameters: [*tenant, {name: page_token, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: A page, which may be empty although another follows
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [groups, next_page_token]
+                properties:
+                  groups: {type: array, items: {$ref: "#/components/schemas/SnapshotGroup"}}
+                  next_page_token: {type: [string, "null"]}
+        default: *error
+    post:
+      operationId: create_snapshot_group
+      summary: Take one crash-consistent snapshot of several volumes. Succeeds once all of their members hold it.
+      description: The volumes belong to one tenant. Those that are attached must be on one agent, and in no live migration.
+      parameters: [*idempotency_key, *tenant]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, volumes]
+              properties:
+                name: {$ref: "#/components/schemas/Name", description: Of each volume's snapshot}
+                volumes: {type: array, minItems: 1, maxItems: 32, items: {type: string, description: An id or a name}}
+      responses:
+        "201": &snapshot_group
+          description: The group
+          content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotGroup"}}}
+        default: *error
+  /v1/snapshot-groups/{group_id}:
+    parameters: [*timeout, &group_id {name: group_id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: show_snapshot_group
+      summary: Show a group snapshot
+      responses: {"200": *snapshot_group, default: *error}
+    delete:
+      operationId: delete_snapshot_group
+      summary: Delete the group's snapshot of each volume, or cancel its creation
+      parameters: [*idempotency_key]
+      responses: {"200": *empty, default: *error}
+  /v1/snapshot-groups/{group_id}/revert:
+    parameters: [*timeout, *group_id]
+    post:
+      operationId: revert_snapshot_group
+      summary: Revert every volume of a complete group. All must be detached
+      parameters: [*idempotency_key]
+      responses: {"200": *empty, default: *error}
   /v1/zones/{zone}/top-volumes:
     parameters: [*timeout, *zone]
     get:
@@ -865,6 +923,7 @@ paths:
                 volume_id: {type: string}
                 snapshot: {$ref: "#/components/schemas/Name"}
                 full: {type: boolean, description: Share no data with earlier backups}
+                group: &backup_group {type: boolean, description: Covers every volume of the group snapshot}
                 bytes_per_second: &backup_rate
                   description: Limits the uncompressed data. It is 0 for the store's limit, or at least 1 MiB.
                   $ref: "#/components/schemas/Count"
@@ -878,7 +937,10 @@ paths:
     delete:
       operationId: delete_backup
       summary: Start a job that deletes a backup. The others stay whole
-      parameters: [*idempotency_key, *tenant]
+      parameters:
+        - *idempotency_key
+        - *tenant
+        - {name: group, in: query, description: Deletes every backup of its group snapshot, schema: {type: boolean}}
       responses: *backup_job_responses
   /v1/backup-stores/{store}/backups/{backup_id}/verify:
     parameters: [*timeout, *store, *backup_id]
@@ -889,7 +951,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {bytes_per_second: *backup_rate}}
+            schema: {type: object, additionalProperties: false, properties: {group: *backup_group, bytes_per_second: *backup_rate}}
       responses: *backup_job_responses
   /v1/backup-stores/{store}/backups/{backup_id}/restore:
     parameters: [*timeout, *store, *backup_id]
@@ -905,10 +967,12 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [zone, name]
+              required: [zone]
               properties:
                 zone: {type: string}
-                name: {$ref: "#/components/schemas/Name"}
+                name: {$ref: "#/components/schemas/Name", description: "Required without `group`, and refused with it"}
+                group: *backup_group
+                name_suffix: {type: string, description: "With `group`, follows each volume's former name"}
                 segment_size_bytes:
                   $ref: "#/components/schemas/SegmentSize"
                   description: If it is absent, the volume has the layout of the backup's source.
@@ -1120,6 +1184,8 @@ components:
         data_bytes: {type: integer, description: The part of the volume that was written}
         changed_bytes: {type: integer, description: "The part of the data that is not from the base, uncompressed"}
         base_id: {type: [string, "null"], description: "Null for a full backup. The base may have been deleted"}
+        group_id: {type: string, description: Only if the snapshot was part of a group snapshot}
+        group_volume_count: *count
         uploaded_bytes: {type: integer, description: "Only from a create: what this job has stored, compressed"}
         is_resumed: {type: boolean, description: Only from a create}
     BackupList:
@@ -1162,6 +1228,11 @@ components:
               type: object
               required: [id, backup_id, downloaded_bytes, is_resumed]
               properties: {id: {type: string}, backup_id: {type: string}, downloaded_bytes: *count, is_resumed: {type: boolean}}
+            - description: With `group`. Each element is one of the results above
+              type: object
+              additionalProperties: false
+              required: [members]
+              properties: {members: {type: array, items: {type: object}}}
         error: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Error"}]}
     ErrorBody:
       type: object
@@ -1248,7 +1319,7 @@ components:
             additionalProperties: false
             required: [kind]
             properties:
-              kind: {type: string, examples: [detach, resize, promote, snapshot, revert]}
+              kind: {type: string, examples: [detach, resize, promote, snapshot, group_snapshot, revert]}
               is_waiting:
                 description: Whether a revert waits for a member to get the snapshot or the space
                 type: boolean
@@ -1337,6 +1408,32 @@ components:
         size_bytes: *count
         health: {enum: [healthy, degraded, unavailable, pending], description: "Whether two, one or no members hold it"}
         created_at: {type: string, format: date-time, description: "The present time while it is unknown, as for a pending snapshot"}
+        group_id: {type: string, description: Only for a part of a group snapshot}
+        group_volume_count: {type: integer, description: "With `group_id`: the volumes that the group was taken of"}
+    SnapshotGroup:
+      type: object
+      additionalProperties: false
+      required: [id, zone, tenant, name, health, created_at, volume_count, members]
+      properties:
+        id: {type: string, examples: [grp-a-0-5f3a9c0e12d4b768]}
+        zone: {type: string}
+        tenant: {type: string}
+        name: {type: string}
+        health:
+          enum: [healthy, degraded, unavailable, pending, incomplete]
+          description: That of its worst snapshot, or `incomplete` while it has fewer than `volume_count` members
+        created_at: {type: string, format: date-time}
+        volume_count: *count
+        members:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [volume_id, volume_name, snapshot]
+            properties:
+              volume_id: {type: string}
+              volume_name: {type: string}
+              snapshot: {$ref: "#/components/schemas/Snapshot"}
     VolumePage:
       type: object
       additionalProperties: false

@@ -97,6 +97,16 @@ void Guest::write_every_chunk() {
     start_write({offset, kBlockSize}, /*is_zeros=*/false);
 }
 
+void Guest::start_write_chain(Duration duration) {
+  write_chain_end_ = context_.world.get_time() + duration;
+  continue_write_chain();
+}
+
+void Guest::continue_write_chain() {
+  if (is_active_ && may_write_ && timer_ && context_.world.get_time() < write_chain_end_)
+    start_write({draw_range().offset / kBlockSize * kBlockSize, kBlockSize}, /*is_zeros=*/false);
+}
+
 void Guest::read_whole_volume() {
   for (const ByteRange range : context_.model.list_checked_ranges({0, volume_->get_size()}))
     start_read(range);
@@ -163,8 +173,8 @@ void Guest::start_read(ByteRange range) {
 
 void Guest::start_write(ByteRange range, bool is_zeros) {
   const Duration start_time = *start_times_.insert(context_.world.get_time());
-  const VolumeModel::Write& write =
-      context_.model.begin_write(writer_number_, range, is_zeros, is_fenced());
+  const VolumeModel::Write& write = context_.model.begin_write(
+      writer_number_, range, is_zeros, is_fenced(), context_.world.get_event_count());
   spdlog::debug("WRITE #{} volume {} writer {} offset {} length {}{}", write.order.write_number,
                 config_.volume_id(), writer_number_, range.offset, range.length,
                 is_zeros ? " zeros" : "");
@@ -180,8 +190,9 @@ void Guest::start_write(ByteRange range, bool is_zeros) {
     spdlog::debug("ACKNOWLEDGED #{} volume {}", write.order.write_number, config_.volume_id());
     ++context_.counters.write_count;
     may_have_other_writer_ = false;
-    context_.model.complete_write(write);
+    context_.model.complete_write(write, context_.world.get_event_count());
     context_.durability.check_acknowledgement(config_, write, start_time);
+    if (get_pending_count() < context_.profile.queue_depth) continue_write_chain();
   };
   if (is_zeros) return volume_->write_zeros(range, on_done);
   volume_->write(range.offset, context_.model.make_data(write), on_done);

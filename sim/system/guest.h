@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/attachment_document.h"
+#include "client/group_cut_table.h"
 #include "sim/system/durability_checker.h"
 
 namespace bulkhead::sim {
@@ -11,10 +12,12 @@ namespace bulkhead::sim {
 // A process with the client library, on a compute host.
 struct Agent {
   Agent(World& world, const std::string& host_name)
-      : process(world, {Role::kAgent, "", host_name}), client(process, process) {}
+      : process(world, {Role::kAgent, "", host_name}),
+        client(process, process, /*lock_id=*/0, &group_cuts) {}
   ~Agent() { process.crash(); }
 
   Process process;
+  GroupCutTable group_cuts;
   BlockClient client;
 };
 
@@ -37,6 +40,7 @@ struct IoCounters {
   std::uint64_t write_count = 0;
   std::uint64_t revert_count = 0;
   std::uint64_t clone_count = 0;
+  std::uint64_t group_count = 0;
 };
 
 // What the guests of one volume share.
@@ -73,10 +77,13 @@ class Guest {
   void fill_volume();
   // One block of each, unless the guest has stopped writing.
   void write_every_chunk();
+  // For `duration`, each write begins when the last one has completed.
+  void start_write_chain(Duration duration);
   void read_whole_volume();
   // From now on the attachment may end at any time.
   void expect_end() { is_end_expected_ = true; }
 
+  [[nodiscard]] const std::shared_ptr<Agent>& get_agent() const { return agent_; }
   [[nodiscard]] VolumeId get_volume_id() const { return VolumeId(config_.volume_id()); }
   [[nodiscard]] std::uint64_t get_attachment_number() const {
     return std::max(config_.attachment_number(), migrated_attachment_number_);
@@ -88,6 +95,7 @@ class Guest {
 
  private:
   void schedule_operation();
+  void continue_write_chain();
   void schedule_session_check();
   ByteRange draw_range();
   void start_read(ByteRange range);
@@ -106,6 +114,7 @@ class Guest {
   std::optional<Timer> session_timer_;
   std::uint64_t writer_number_ = 0;
   std::multiset<Duration> start_times_;  // Of the pending operations.
+  Duration write_chain_end_{};
   bool is_active_ = true;
   bool is_end_expected_ = false;
   bool is_migrating_ = false;

@@ -26,13 +26,14 @@ int run_and_summarize(const RunnerOptions& options) {
              failure_count, seconds, static_cast<double>(seed_count) / seconds, options.job_count);
   fmt::print(
       "{} simulated seconds, {} events, {} faults, {} reads, {} writes, {} failovers, {} cutovers, "
-      "{} reverts, {} clones, {} disk audits, {} chunks of standbys compared, {} standbys promoted "
+      "{} reverts, {} clones, {} group snapshots, {} disk audits, {} chunks of standbys compared, "
+      "{} standbys promoted "
       "by an operator, {} restores of etcd, "
       "{} runs with an overcommitted "
       "disk, {} with a full one\n",
       total.simulated_milliseconds / 1000, total.event_count, total.fault_count, total.read_count,
       total.write_count, total.failover_count, total.cutover_count, total.revert_count,
-      total.clone_count, total.audit_count, total.standby_chunk_count,
+      total.clone_count, total.group_count, total.audit_count, total.standby_chunk_count,
       total.standby_promotion_count, total.restore_count, total.overcommitted_run_count,
       total.full_disk_run_count);
   return failure_count > 0 ? 1 : 0;

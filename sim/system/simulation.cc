@@ -6,6 +6,7 @@
 #include "sim/system/convergence.h"
 #include "sim/system/fault_injector.h"
 #include "sim/system/gray_failure.h"
+#include "sim/system/group_snapshotter.h"
 #include "sim/system/lost_block_checker.h"
 #include "sim/system/primary_checker.h"
 #include "sim/system/report_checker.h"
@@ -214,6 +215,10 @@ class Simulation {
         scale_.is_fully_provisioned
             ? zone_.get_options().server_count * (1 + scale_.overcommit_ratio) / 2
             : random_.draw_between(1, 4);
+    TenantProfile& profile = workload_.tenant_profile;
+    profile.has_groups =
+        tenant_count > 1 && profile.snapshot_probability > 0 && random_.draw_chance(0.6);
+    if (profile.has_groups) groups_.emplace(workload_, tenants_);
     for (std::uint64_t count = tenant_count; count > 0; --count) {
       tenants_.push_back(std::make_unique<Tenant>(workload_, fmt::format("tenant-{}", count)));
     }
@@ -257,6 +262,7 @@ class Simulation {
 
   void check_recovery() {
     for (const auto& tenant : tenants_) tenant->begin_drain();
+    if (groups_) groups_->begin_drain();
     // The audits of the members imply that of the last copies, unless they are off.
     if (verdict_.is_only_check("deleted_last_copy")) {
       run_for(kCleanupTime);
@@ -501,6 +507,7 @@ class Simulation {
         .write_count = workload_.counters.write_count,
         .revert_count = workload_.counters.revert_count,
         .clone_count = workload_.counters.clone_count,
+        .group_count = workload_.counters.group_count,
         .overcommitted_run_count = space_.has_seen_overcommitment() ? 1U : 0U,
         .full_disk_run_count = space_.has_seen_full_disk() ? 1U : 0U,
         .standby_chunk_count = standby_chunk_count_,
@@ -535,6 +542,7 @@ class Simulation {
   std::uint64_t standby_chunk_count_ = 0;
   std::uint64_t standby_promotion_count_ = 0;
   std::vector<std::unique_ptr<Tenant>> tenants_;
+  std::optional<GroupSnapshotter> groups_;
   std::uint64_t healthy_count_ = 0;
 };
 
@@ -550,6 +558,7 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   cutover_count += other.cutover_count;
   revert_count += other.revert_count;
   clone_count += other.clone_count;
+  group_count += other.group_count;
   overcommitted_run_count += other.overcommitted_run_count;
   full_disk_run_count += other.full_disk_run_count;
   standby_chunk_count += other.standby_chunk_count;

@@ -21,6 +21,7 @@ struct Statistics {
   std::uint64_t cutover_count = 0;
   std::uint64_t revert_count = 0;
   std::uint64_t clone_count = 0;
+  std::uint64_t group_count = 0;
   std::uint64_t overcommitted_run_count = 0;
   std::uint64_t full_disk_run_count = 0;  // A write waited for credit that no disk could give.
   std::uint64_t standby_chunk_count = 0;  // Compared with a member's.

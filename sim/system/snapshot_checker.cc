@@ -23,7 +23,8 @@ void SnapshotChecker::begin_snapshot(VolumeId id, const VolumeModel& model) {
   pending_ = {id, &model, model};
 }
 
-void SnapshotChecker::complete_snapshot(const pb::SnapshotList::Snapshot& created) {
+void SnapshotChecker::complete_snapshot(const pb::SnapshotList::Snapshot& created,
+                                        const std::shared_ptr<Group>& group) {
   pending_.content.add_concurrent_writes(*pending_.model);
   const pb::VolumeRecord& volume = zone_.get_volumes().at(pending_.volume_id).back();
   const std::uint64_t size = created.label().volume_size_bytes();
@@ -40,7 +41,9 @@ void SnapshotChecker::complete_snapshot(const pb::SnapshotList::Snapshot& create
         {pair_id, cut_id, offset,
          pending_.content.list_checked_ranges({offset, std::min(pair_size, size - offset)})});
   }
-  snapshots_.try_emplace(created.cut_id(), std::exchange(pending_, {}));
+  pending_.group = group;
+  group->push_back(
+      &snapshots_.try_emplace(created.cut_id(), std::exchange(pending_, {})).first->second);
   audit_copies();
 }
 
@@ -100,8 +103,16 @@ void SnapshotChecker::check_content(Snapshot& snapshot, const Cut& cut, ByteRang
     std::memcpy(&snapshot.first_words[offset], block.data(), sizeof(std::uint64_t));
   }
   if (snapshot.first_words.size() == word_count) return;
-  if (const auto violation = snapshot.content.check_crash_consistency(snapshot.first_words))
-    verdict_.report(*violation);
+  std::uint64_t group_event_index = 0;
+  for (const Snapshot* member : *snapshot.group) {
+    group_event_index =
+        std::max(group_event_index, member->content.find_last_begin_event(member->first_words));
+  }
+  for (const Snapshot* member : *snapshot.group) {
+    if (const auto violation =
+            member->content.check_crash_consistency(member->first_words, group_event_index))
+      verdict_.report(*violation);
+  }
 }
 
 std::optional<Violation> SnapshotChecker::find_missing_copy() const {

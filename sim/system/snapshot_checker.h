@@ -12,11 +12,17 @@ namespace bulkhead::sim {
 // before its call and none that began after the reply, it is crash-consistent over all segments,
 // and all of its copies are equal. A snapshot is named by the cut of the volume's first pair.
 class SnapshotChecker {
+  struct Snapshot;
+
  public:
+  // The snapshots of a group, which are also crash-consistent together.
+  using Group = std::vector<const Snapshot*>;
+
   SnapshotChecker(Verdict& verdict, Zone& zone) : verdict_(verdict), zone_(zone) {}
 
   void begin_snapshot(VolumeId id, const VolumeModel& model);
-  void complete_snapshot(const pb::SnapshotList::Snapshot& created);
+  void complete_snapshot(const pb::SnapshotList::Snapshot& created,
+                         const std::shared_ptr<Group>& group = std::make_shared<Group>());
   void expect_deletion(std::uint64_t cut_id);
   // Null unless the snapshot was completed, and no deletion was requested.
   [[nodiscard]] const VolumeModel* find_content(std::uint64_t cut_id) const;
@@ -42,6 +48,7 @@ class SnapshotChecker {
     VolumeModel content{VolumeId()};
     std::vector<Cut> cuts;
     bool is_deleted = false;
+    std::shared_ptr<Group> group;  // Includes this one.
     // By offset.
     std::map<std::uint64_t, std::size_t> block_hashes;
     std::map<std::uint64_t, std::uint64_t> first_words;

@@ -128,14 +128,16 @@ void Tenant::begin_drain() {
 }
 
 bool Tenant::is_drained() const {
-  return pending_action_.empty() && !has_rebuild_ended_attachment_ && guest_ &&
-         guest_->get_pending_count() == 0 &&
+  return pending_action_.empty() && !is_in_group_call_ && !has_rebuild_ended_attachment_ &&
+         guest_ && guest_->get_pending_count() == 0 &&
          std::ranges::none_of(former_guests_, &Guest::get_pending_count);
 }
 
 std::string Tenant::describe_state() const {
-  return fmt::format("{} volume {}: action '{}', {} pending operations, {} waiting former guests",
-                     name_, volume_id_, pending_action_, guest_ ? guest_->get_pending_count() : 0,
+  return fmt::format("{} volume {}: action '{}'{}, {} pending operations, {} waiting former guests",
+                     name_, volume_id_, pending_action_,
+                     is_in_group_call_ ? " during a group call" : "",
+                     guest_ ? guest_->get_pending_count() : 0,
                      std::ranges::count_if(former_guests_, &Guest::get_pending_count));
 }
 
@@ -146,7 +148,7 @@ void Tenant::create_volume() {
   pb::ControllerRequest request;
   // After a restore of etcd, a deleted volume may be back under its name.
   request.mutable_create_volume()->set_name(
-      fmt::format("volume-{}", workload_.zone.get_etcd().get_erase_count()));
+      fmt::format("{}-volume-{}", name_, workload_.zone.get_etcd().get_erase_count()));
   request.mutable_create_volume()->set_segment_size_bytes(workload_.tenant_profile.segment_size);
   request.mutable_create_volume()->set_size_bytes(
       random_.draw_between(min_block_count, max_block_count) * kBlockSize);
@@ -165,10 +167,10 @@ void Tenant::attach_volume() {
   pb::ControllerRequest request;
   request.mutable_attach_volume()->set_host(attached_host_);
   request.mutable_attach_volume()->set_supports_segments(true);
-  request.mutable_attach_volume()->set_agent_id("agent-of-" + attached_host_);
+  request.mutable_attach_volume()->set_agent_id(
+      workload_.tenant_profile.has_groups ? "group-agent" : "agent-of-" + attached_host_);
   call_controller(request, [this](const Result<pb::ControllerReply>& reply) {
-    guest_ = std::make_unique<Guest>(contexts_.back(), random_.draw_element(workload_.agents),
-                                     reply->volume());
+    guest_ = std::make_unique<Guest>(contexts_.back(), draw_agent(), reply->volume());
     guest_->set_active(!is_draining_);
     if (contexts_.back().writer_count == 1) guest_->fill_volume();
     schedule_action();
@@ -273,7 +275,8 @@ void Tenant::run_action() {
     return;
   }
   const TenantProfile& profile = workload_.tenant_profile;
-  if (profile.snapshot_probability > 0 && random_.draw_chance(profile.snapshot_probability))
+  if (profile.snapshot_probability > 0 && !is_in_group_call_ &&
+      random_.draw_chance(profile.snapshot_probability))
     return change_snapshots([this] { schedule_action(); });
   const std::size_t action = random_.draw_weighted_index(
       std::array{profile.detach_weight, profile.delete_weight, profile.force_detach_weight,
@@ -322,7 +325,7 @@ void Tenant::detach_volume(bool is_forced, bool is_deleting) {
     }
     guest_.reset();
     if (const double probability = workload_.tenant_profile.snapshot_probability;
-        probability > 0 && !is_deleting && random_.draw_chance(probability)) {
+        probability > 0 && !is_deleting && !is_in_group_call_ && random_.draw_chance(probability)) {
       return change_snapshots([this] { use_snapshot(); });
     }
     // The fence has to hold without the help of the next attachment.
@@ -388,14 +391,20 @@ void Tenant::delete_volume() {
 
 void Tenant::undelete_volume() {
   pb::ControllerRequest request;
-  request.mutable_undelete_volume()->set_new_name(fmt::format("restored-{}", request_count_));
+  request.mutable_undelete_volume()->set_new_name(
+      fmt::format("{}-restored-{}", name_, request_count_));
   call_controller(request, [this](const auto& reply) {
     absl::IsNotFound(reply.status()) ? create_volume() : attach_volume();
   });
 }
 
+std::shared_ptr<Agent>& Tenant::draw_agent() {
+  return workload_.tenant_profile.has_groups ? workload_.agents.front()
+                                             : random_.draw_element(workload_.agents);
+}
+
 void Tenant::reopen_volume() {
-  std::shared_ptr<Agent>& agent = random_.draw_element(workload_.agents);
+  std::shared_ptr<Agent>& agent = draw_agent();
   spdlog::debug("REOPEN volume {}", volume_id_);
   if (random_.draw_chance(0.5)) {
     agent = std::make_shared<Agent>(workload_.world, agent->process.get_identity().name);
@@ -404,8 +413,8 @@ void Tenant::reopen_volume() {
 }
 
 void Tenant::call_controller(pb::ControllerRequest request, const Continuation& continuation) {
-  request.set_tenant(name_);
-  request.set_idempotency_key(std::to_string(++request_count_));
+  request.set_tenant(workload_.tenant_profile.has_groups ? kGroupTenantName : name_);
+  request.set_idempotency_key(fmt::format("{}-{}", name_, ++request_count_));
   if (!request.has_volume()) request.mutable_volume()->set_volume_id(volume_id_);
   pending_action_ = request.GetDescriptor()->FindFieldByNumber(request.body_case())->name();
   send_request(request, workload_.zone.get_etcd().get_erase_count(), continuation);

@@ -31,6 +31,8 @@ struct TenantProfile {
   std::uint64_t idle_weight = 1;
   double snapshot_probability = 0;  // Before each action, and after each detach.
   double clone_probability = 0;     // After that second one: a clone instead of a revert.
+  // All volumes then have one owner and one agent, so that they can form a group.
+  bool has_groups = false;
 };
 
 // What the tenants of one run share.
@@ -54,6 +56,8 @@ struct Workload {
   std::set<VolumeId> purged_volume_ids;   // Their purge has returned success.
 };
 
+inline constexpr const char* kGroupTenantName = "group-tenant";
+
 // Owns one volume at a time, and takes it through its life cycle, one action after another.
 class Tenant {
  public:
@@ -70,6 +74,21 @@ class Tenant {
   // Valid once drained.
   Guest& get_guest() { return *guest_; }
   SnapshotChecker& get_snapshots() { return snapshots_; }
+
+  // For GroupSnapshotter. During its call, the tenant does not take, delete or use snapshots.
+  [[nodiscard]] bool can_join_group_call() const;
+  void begin_group_call();
+  void finish_group_call() { is_in_group_call_ = false; }
+  [[nodiscard]] int count_snapshots() const {
+    return get_history().back().snapshots().entries_size();
+  }
+  void follow_restarted_agent();
+  void start_write_chain(Duration duration) {
+    if (guest_) guest_->start_write_chain(duration);
+  }
+  void record_snapshot_deletion(VolumeId volume_id, std::uint64_t snapshot_id) {
+    deleted_snapshot_ids_.emplace(volume_id, snapshot_id);
+  }
 
  private:
   using Continuation = std::function<void(const Result<pb::ControllerReply>&)>;
@@ -93,6 +112,7 @@ class Tenant {
   void check_member_sizes(VolumeId pair_id, std::uint64_t size);
   void delete_volume();
   void undelete_volume();
+  std::shared_ptr<Agent>& draw_agent();
   void reopen_volume();
   void change_snapshots(const std::function<void()>& on_done);
   // Of those whose content is known.
@@ -135,6 +155,7 @@ class Tenant {
   std::map<VolumeId, std::uint64_t> resized_sizes_;  // Of the last resize that returned success.
   bool has_rebuild_ended_attachment_ = false;
   bool is_draining_ = false;
+  bool is_in_group_call_ = false;
   bool has_zone_been_full_ = false;
 };
 

@@ -46,6 +46,21 @@ void Tenant::change_snapshots(const std::function<void()>& on_done) {
       });
 }
 
+bool Tenant::can_join_group_call() const {
+  return !has_rebuild_ended_attachment_ &&
+         (pending_action_.empty() || pending_action_ == "wait after detach" ||
+          pending_action_ == "live migration");
+}
+
+void Tenant::begin_group_call() {
+  is_in_group_call_ = true;
+  snapshots_.begin_snapshot(volume_id_, contexts_.back().model);
+}
+
+void Tenant::follow_restarted_agent() {
+  if (pending_action_.empty() && guest_->get_agent() != draw_agent()) guest_->reopen(draw_agent());
+}
+
 std::optional<pb::SnapshotPlan::Entry> Tenant::draw_snapshot() {
   std::vector<pb::SnapshotPlan::Entry> entries;
   for (const pb::SnapshotPlan::Entry& entry : get_history().back().snapshots().entries()) {
@@ -95,7 +110,7 @@ void Tenant::create_clones(const pb::SnapshotPlan::Entry& snapshot, std::uint64_
   if (remaining_count == 0) return replace_by_clone(std::move(clone_ids));
   pb::ControllerRequest request;
   pb::CreateVolume& create = *request.mutable_create_volume();
-  create.set_name(fmt::format("clone-{}", request_count_));
+  create.set_name(fmt::format("{}-clone-{}", name_, request_count_));
   create.set_size_bytes(
       std::max(get_volume_size(get_history().back()), snapshot.label().volume_size_bytes()));
   create.mutable_source_volume()->set_volume_id(volume_id_);

@@ -25,6 +25,12 @@ std::uint64_t get_write_number(std::uint64_t word) {
   return word % (std::uint64_t{1} << kVolumeTagShift) >> kWriteNumberShift;
 }
 
+std::uint64_t find_newest_write_number(const std::map<std::uint64_t, std::uint64_t>& words) {
+  std::uint64_t number = 0;
+  for (const auto& [offset, word] : words) number = std::max(number, get_write_number(word));
+  return number;
+}
+
 }  // namespace
 
 VolumeModel::VolumeModel(VolumeId id) : id_(id), word_salt_(id) {
@@ -39,20 +45,25 @@ void VolumeModel::add_concurrent_writes(const VolumeModel& volume) {
 }
 
 std::optional<Violation> VolumeModel::check_crash_consistency(
-    const std::map<std::uint64_t, std::uint64_t>& words) const {
-  std::uint64_t newest_number = 0;
-  for (const auto& [offset, word] : words)
-    newest_number = std::max(newest_number, get_write_number(word));
+    const std::map<std::uint64_t, std::uint64_t>& words, std::uint64_t group_event_index) const {
+  const std::uint64_t newest_number = find_newest_write_number(words);
   for (const Acknowledgement& acknowledgement : acknowledgements_) {
-    if (acknowledgement.next_write_number > newest_number) break;
+    const bool precedes_own_write = acknowledgement.next_write_number <= newest_number;
+    if (!precedes_own_write && acknowledgement.event_index >= group_event_index) break;
     const Write& write = writes_[acknowledgement.write_number];
     for (auto entry = words.lower_bound(write.range.offset);
          entry != words.end() && entry->first < write.range.get_end(); ++entry) {
       if (find_write(entry->first, entry->second, write.order) == nullptr)
-        return make_violation("inconsistent_snapshot", entry->first, entry->second, write.order);
+        return make_violation(precedes_own_write ? "inconsistent_snapshot" : "inconsistent_group",
+                              entry->first, entry->second, write.order);
     }
   }
   return std::nullopt;
+}
+
+std::uint64_t VolumeModel::find_last_begin_event(
+    const std::map<std::uint64_t, std::uint64_t>& words) const {
+  return writes_.at(find_newest_write_number(words)).begin_event_index;
 }
 
 VolumeModel VolumeModel::make_clone(VolumeId id, std::uint8_t volume_tag) const {
@@ -112,9 +123,10 @@ std::vector<ByteRange> VolumeModel::list_checked_ranges(ByteRange span) const {
 }
 
 const VolumeModel::Write& VolumeModel::begin_write(std::uint64_t writer_number, ByteRange range,
-                                                   bool is_zeros, bool is_fenced) {
+                                                   bool is_zeros, bool is_fenced,
+                                                   std::uint64_t event_index) {
   const Order order{writer_number, static_cast<std::uint32_t>(writes_.size())};
-  append_write({order, range, is_zeros, is_fenced, false, volume_tag_});
+  append_write({order, range, is_zeros, is_fenced, false, volume_tag_, event_index});
   return writes_.back();
 }
 
@@ -127,10 +139,10 @@ void VolumeModel::append_write(const Write& write) {
   if (write.is_zeros && !write.is_fenced) zero_write_numbers_.push_back(write.order.write_number);
 }
 
-void VolumeModel::complete_write(const Write& write) {
+void VolumeModel::complete_write(const Write& write, std::uint64_t event_index) {
   if (write.order.write_number < first_unreverted_number_) return;
   acknowledgements_.push_back(
-      {write.order.write_number, static_cast<std::uint32_t>(writes_.size())});
+      {write.order.write_number, static_cast<std::uint32_t>(writes_.size()), event_index});
   for (auto offset = write.range.offset; offset < write.range.get_end(); offset += kSectorSize) {
     Sector& sector = *find_sector(offset);
     sector.newest_visible = std::max(sector.newest_visible, write.order);

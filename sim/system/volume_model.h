@@ -43,6 +43,7 @@ class VolumeModel {
     bool is_fenced = false;
     bool is_reverted = false;
     std::uint8_t volume_tag = 0;  // Tells a clone's writes from those of its relatives.
+    std::uint64_t begin_event_index = 0;
   };
   struct Read {
     ByteRange range;
@@ -52,17 +53,23 @@ class VolumeModel {
 
   explicit VolumeModel(VolumeId id);
 
+  // `event_index` orders the writes of different volumes.
   const Write& begin_write(std::uint64_t writer_number, ByteRange range, bool is_zeros,
-                           bool is_fenced);
-  void complete_write(const Write& write);
+                           bool is_fenced, std::uint64_t event_index = 0);
+  void complete_write(const Write& write, std::uint64_t event_index = 0);
   [[nodiscard]] Buffer make_data(const Write& write) const;
   [[nodiscard]] std::uint64_t get_word(const Write& write, std::uint64_t offset) const;
 
   // For a copy of `volume` that stands for its snapshot.
   void add_concurrent_writes(const VolumeModel& volume);
   // A snapshot that has a write must have every write that was acknowledged before that one began.
-  // `words` has the first word of some of its sectors, by offset.
+  // `words` has the first word of some of its sectors, by offset. In a group, another volume's
+  // snapshot has a write that began at `group_event_index`.
   [[nodiscard]] std::optional<Violation> check_crash_consistency(
+      const std::map<std::uint64_t, std::uint64_t>& words,
+      std::uint64_t group_event_index = 0) const;
+  // Of the newest write among `words`.
+  [[nodiscard]] std::uint64_t find_last_begin_event(
       const std::map<std::uint64_t, std::uint64_t>& words) const;
   [[nodiscard]] VolumeModel make_clone(VolumeId id, std::uint8_t volume_tag) const;
   void begin_revert() { is_reverting_ = true; }
@@ -98,6 +105,7 @@ class VolumeModel {
   struct Acknowledgement {
     std::uint32_t write_number = 0;
     std::uint32_t next_write_number = 0;  // Of the first write that began afterwards.
+    std::uint64_t event_index = 0;
   };
   struct Sector {
     Order newest_visible;

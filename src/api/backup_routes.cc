@@ -53,6 +53,12 @@ Result<BackupCall> make_backup_call(const RoutedCall& call, pb::BackupRequest::A
     BULKHEAD_RETURN_IF_ERROR(check_name("backup id", id->second));
     result.request.set_backup_id(id->second);
   }
+  if (const auto group = call.query.find("group"); group != call.query.end()) {
+    if (group->second != "true" && group->second != "false")
+      return make_error(StatusCode::kInvalidArgument, "group is '{}', not true or false",
+                        group->second);
+    result.request.set_is_group(group->second == "true");
+  }
   return result;
 }
 
@@ -64,6 +70,7 @@ Status set_source_volume(pb::BackupRequest& request, const std::string& text) {
 
 void read_job_fields(JsonReader& body, pb::BackupRequest& request) {
   if (request.action() == pb::BackupRequest::DELETE) return;
+  request.set_is_group(body.get_bool("group", false));
   request.set_bytes_per_second(body.get_count("bytes_per_second", 0));
   if (request.bytes_per_second() != 0 && request.bytes_per_second() < kMinBackupRate) {
     body.record_error(make_error(StatusCode::kInvalidArgument,
@@ -78,8 +85,13 @@ void read_job_fields(JsonReader& body, pb::BackupRequest& request) {
   } else if (request.action() == pb::BackupRequest::RESTORE) {
     request.set_zone(body.get_string("zone"));
     body.record_error(check_name("zone", request.zone()));
-    request.set_volume_name(body.get_string("name"));
-    body.record_error(check_name("name", request.volume_name()));
+    if (request.is_group()) {
+      request.set_name_suffix(body.get_string("name_suffix", ""));
+      body.record_error(check_name("name with name_suffix", "v" + request.name_suffix()));
+    } else {
+      request.set_volume_name(body.get_string("name"));
+      body.record_error(check_name("name", request.volume_name()));
+    }
     request.set_requires_encryption(body.get_bool("encrypt", false));
     if (body.has_field("segment_size_bytes"))
       request.set_segment_size_bytes(body.get_count("segment_size_bytes"));
@@ -204,7 +216,8 @@ void add_backup_routes(Router& router) {
   router.add_route({"GET", "/v1/backup-stores", kAccess, list_backup_stores});
   router.add_route({"GET", backups, kAccess, list_stored_backups, {"tenant", "volume_id"}});
   router.add_route({"POST", backups, kAccess, start_backup_job<Request::CREATE>});
-  router.add_route({"DELETE", backup, kAccess, start_backup_job<Request::DELETE>, {"tenant"}});
+  router.add_route(
+      {"DELETE", backup, kAccess, start_backup_job<Request::DELETE>, {"tenant", "group"}});
   router.add_route(
       {"POST", backup + "/verify", kAccess, start_backup_job<Request::VERIFY>, {"tenant"}});
   router.add_route(

@@ -69,8 +69,8 @@ Value JsonReader::take_field(const std::string& key, std::optional<Value> defaul
     return {};
   }
   // A copy of an object would recurse as deep as the caller has nested it.
-  if constexpr (std::is_same_v<Value, json::object_t>) {
-    return std::move(value.get_ref<json::object_t&>());
+  if constexpr (std::is_same_v<Value, json::object_t> || std::is_same_v<Value, json::array_t>) {
+    return std::move(value.get_ref<Value&>());
   } else {
     return value.get<Value>();
   }
@@ -92,6 +92,20 @@ bool JsonReader::get_bool(const std::string& key, std::optional<bool> default_va
 
 double JsonReader::get_number(const std::string& key) {
   return take_field<double>(key, std::nullopt, &json::is_number, "a number");
+}
+
+std::vector<std::string> JsonReader::get_strings(const std::string& key) {
+  std::vector<std::string> strings;
+  for (const json& element :
+       take_field<json::array_t>(key, std::nullopt, &json::is_array, "an array of strings")) {
+    if (!element.is_string()) {
+      record_error(make_error(StatusCode::kInvalidArgument,
+                              "field '{}{}' must be an array of strings", key_prefix_, key));
+      return {};
+    }
+    strings.push_back(element.get<std::string>());
+  }
+  return strings;
 }
 
 JsonReader JsonReader::get_object(const std::string& key) {

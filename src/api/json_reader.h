@@ -25,6 +25,7 @@ class JsonReader {
   std::uint64_t get_count(const std::string& key, std::optional<std::uint64_t> default_value = {});
   bool get_bool(const std::string& key, std::optional<bool> default_value = {});
   double get_number(const std::string& key);
+  std::vector<std::string> get_strings(const std::string& key);
   // Pass the result's finish() to record_error().
   JsonReader get_object(const std::string& key);
 

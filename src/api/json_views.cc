@@ -87,6 +87,7 @@ JsonView render_operation(const pb::VolumeOperation& operation) {
   }
   if (operation.has_revert())
     return {{"kind", "revert"}, {"is_waiting", operation.revert().is_refused()}};
+  if (operation.snapshot().group_attempt_id() != 0) return {{"kind", "group_snapshot"}};
   if (operation.has_snapshot()) return {{"kind", "snapshot"}};
   if (operation.has_promotion()) return {{"kind", "promote"}};
   return {{"kind", operation.has_fence() ? "detach" : "unknown"}};

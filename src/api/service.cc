@@ -93,6 +93,7 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
   add_deletion_routes(router_);
   add_listing_routes(router_);
   add_snapshot_routes(router_);
+  add_snapshot_group_routes(router_);
   add_backup_routes(router_);
   add_event_routes(router_);
   add_zone_routes(router_);

@@ -3,31 +3,13 @@
 #include "api/encryption_routes.h"
 #include "api/json_reader.h"
 #include "api/router.h"
+#include "api/snapshot_views.h"
 #include "api/volume_request.h"
 #include "common/names.h"
 #include "protocol/segment_layout.h"
 
 namespace bulkhead {
 namespace {
-
-using ListedSnapshot = pb::SnapshotList::Snapshot;
-
-const char* get_snapshot_health(const ListedSnapshot& snapshot) {
-  if (snapshot.cut_id() == 0) return "pending";
-  if (snapshot.copy_count() == 0) return "unavailable";
-  return snapshot.copy_count() == 1 ? "degraded" : "healthy";
-}
-
-JsonView render_snapshot(const ListedSnapshot& snapshot) {
-  const pb::SnapshotLabel& label = snapshot.label();
-  return {{"name", label.name()},
-          {"snapshot_id", snapshot.snapshot_id()},
-          {"content_id", format_content_id(snapshot)},
-          {"size_bytes", label.volume_size_bytes()},
-          {"health", get_snapshot_health(snapshot)},
-          {"created_at",
-           format_wall_time(WallTime(std::chrono::seconds(label.created_unix_seconds())))}};
-}
 
 // Responds with the result of `render_list`, which receives the zone and the reply's SnapshotList.
 template <typename Function>
@@ -58,10 +40,10 @@ Status create_snapshot(const CallPointer& call) {
   const std::string name = body.get_string("name");
   BULKHEAD_RETURN_IF_ERROR(body.finish());
   BULKHEAD_ASSIGN_OR_RETURN(target, make_snapshot_change(*call, pb::ChangeSnapshot::CREATE, name));
-  const auto render_created = [name](const ZoneClient&,
+  const auto render_created = [name](const ZoneClient& zone,
                                      const pb::SnapshotList& list) -> Result<JsonView> {
     BULKHEAD_ASSIGN_OR_RETURN(snapshot, find_created_snapshot(list, name));
-    return render_snapshot(snapshot);
+    return render_snapshot(zone.get_name(), snapshot);
   };
   return send_snapshot_request(call, std::move(target), render_created, 201);
 }
@@ -80,8 +62,10 @@ Status list_snapshots(const CallPointer& call) {
   BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
   target.request.set_list_snapshots(true);
   return send_snapshot_request(
-      call, std::move(target), [](const ZoneClient&, const pb::SnapshotList& list) {
-        return JsonView::object({{"snapshots", render_array(list.snapshots(), render_snapshot)}});
+      call, std::move(target), [](const ZoneClient& zone, const pb::SnapshotList& list) {
+        return JsonView::object(
+            {{"snapshots",
+              render_array(list.snapshots(), std::bind_front(render_snapshot, zone.get_name()))}});
       });
 }
 

@@ -47,7 +47,8 @@ void ZoneClient::call_controller(pb::ControllerRequest request, const CallTicket
   if (request.has_create_volume() || request.update_volume().has_size_bytes()) {
     lane = &allocation_lane_;
   } else if (request.has_list_volumes() || request.has_list_nodes() || request.has_list_events() ||
-             request.has_list_top_volumes() || request.has_list_usage()) {
+             request.has_list_top_volumes() || request.has_list_usage() ||
+             request.snapshot_group().action() == pb::SnapshotGroupRequest::LIST) {
     lane = &listing_lane_;
   }
   call_lane(*lane, std::move(request), ticket, std::move(completion));

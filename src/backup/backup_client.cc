@@ -43,6 +43,8 @@ Result<pb::BackupSource> describe_source(const json& volume, const json& snapsho
     source.set_size_bytes(snapshot.at("size_bytes").get<std::uint64_t>());
     source.set_segment_size_bytes(volume.value<std::uint64_t>("segment_size_bytes", 0));
     source.set_wrapped_key(get_text_field(volume, "wrapped_key"));
+    source.set_group_id(get_text_field(snapshot, "group_id"));
+    source.set_group_volume_count(snapshot.value<std::uint32_t>("group_volume_count", 0));
     return source;
   }
   return absl::NotFoundError("the snapshot was deleted");
@@ -56,6 +58,32 @@ Result<SnapshotContents> fetch_snapshot_contents(ApiClient& api, const std::stri
         get_text_field(snapshot, "content_id");
   }
   return contents;
+}
+
+// Returns the API's SnapshotGroup object, if it is complete.
+Result<json> fetch_snapshot_group(ApiClient& api, const std::string& volume_id,
+                                  const std::string& snapshot_name,
+                                  const std::string& expected_content_id) {
+  BULKHEAD_ASSIGN_OR_RETURN(list, api.call({"GET", make_volume_target(volume_id) + "/snapshots"}));
+  for (const json& snapshot : list.at("snapshots")) {
+    if (snapshot.at("name") != snapshot_name ||
+        (!expected_content_id.empty() && snapshot.at("content_id") != expected_content_id)) {
+      continue;
+    }
+    const std::string group_id = get_text_field(snapshot, "group_id");
+    if (group_id.empty()) {
+      return make_error(StatusCode::kFailedPrecondition, "snapshot {} is not part of a group",
+                        snapshot_name);
+    }
+    BULKHEAD_ASSIGN_OR_RETURN(
+        group, api.call({"GET", "/v1/snapshot-groups/" + encode_url_component(group_id)}));
+    if (group.at("health") != "incomplete") return std::move(group);
+    return make_error(StatusCode::kFailedPrecondition,
+                      "group snapshot {} is incomplete, because a volume has lost its snapshot\n"
+                      "Take another group snapshot.",
+                      group_id);
+  }
+  return make_error(StatusCode::kNotFound, "the volume has no snapshot {}", snapshot_name);
 }
 
 // 0 for plaintext.
@@ -105,19 +133,71 @@ Result<CreateResult> BackupClient::back_up_snapshot(ObjectStore& store,
   return create_backup(store, *device, options, transfer_);
 }
 
+Result<std::vector<CreateResult>> BackupClient::back_up_group(
+    ObjectStore& store, const std::string& volume_id, const std::string& snapshot_name,
+    bool is_full, const std::string& expected_content_id) {
+  BULKHEAD_ASSIGN_OR_RETURN(
+      group, fetch_snapshot_group(api_, volume_id, snapshot_name, expected_content_id));
+  std::vector<CreateResult> results;
+  for (const json& member : group.at("members")) {
+    const json& snapshot = member.at("snapshot");
+    BULKHEAD_ASSIGN_OR_RETURN(result, back_up_snapshot(store, get_text_field(member, "volume_id"),
+                                                       get_text_field(snapshot, "name"), is_full,
+                                                       get_text_field(snapshot, "content_id")));
+    results.push_back(std::move(result));
+  }
+  return results;
+}
+
 Result<RestoreResult> BackupClient::restore_volume(const Backup& backup,
                                                    const RestoreTarget& target) {
+  BULKHEAD_ASSIGN_OR_RETURN(results, restore_volumes({{&backup, target}}));
+  return std::move(results.front());
+}
+
+Result<std::vector<RestoreResult>> BackupClient::restore_volumes(
+    const std::vector<Restore>& restores) {
   BULKHEAD_RETURN_IF_ERROR(load_agent_tls(credentials_).status());  // Before anything is created.
-  BULKHEAD_ASSIGN_OR_RETURN(result, prepare_volume(backup, target));
-  BULKHEAD_RETURN_IF_ERROR(check_restored_key(backup, target, result.volume));
-  if (get_text_field(result.volume, "restoring_from").empty()) return std::move(result);
-  if (const Status status = fill_volume(backup, result); !status.ok()) {
-    return make_error(status.code(),
-                      "{}\nThe restore of {}/{} is not confirmed. Repeat the command to resume it, "
-                      "or delete the volume.",
-                      get_message(status), target.zone, target.name);
+  std::vector<RestoreResult> results;
+  std::vector<std::size_t> unfinished_indexes;
+  std::vector<std::string> unfinished_names;
+  const auto add_remedy = [&](const Status& error) {
+    if (unfinished_names.empty()) return error;
+    return make_error(error.code(),
+                      "{}\nThe restore of {} is not confirmed. Repeat the command to resume it, or "
+                      "delete the {}.",
+                      get_message(error), fmt::join(unfinished_names, ", "),
+                      unfinished_names.size() > 1 ? "volumes" : "volume");
+  };
+  for (const auto& [backup, target] : restores) {
+    Result<RestoreResult> result = prepare_volume(*backup, target);
+    const Status status =
+        result.ok() ? check_restored_key(*backup, target, result->volume) : result.status();
+    if (!status.ok()) return add_remedy(status);
+    if (!get_text_field(result->volume, "restoring_from").empty()) {
+      unfinished_indexes.push_back(results.size());
+      unfinished_names.push_back(target.zone + '/' + target.name);
+    }
+    results.push_back(*std::move(result));
   }
-  return std::move(result);
+  const json holder = make_restore_holder();
+  std::vector<std::string> attached_ids;
+  for (const std::size_t index : unfinished_indexes) {
+    attached_ids.push_back(get_text_field(results[index].volume, "id"));
+    const Status status = fill_volume(*restores[index].backup, holder, results[index]);
+    if (status.ok()) continue;
+    // So that they can be deleted.
+    for (const std::string& id : attached_ids)
+      api_.call({"POST", make_volume_target(id) + "/detach", holder}).IgnoreError();
+    return add_remedy(status);
+  }
+  for (const std::size_t index : unfinished_indexes) {
+    Result<json> volume = complete_restore(get_text_field(results[index].volume, "id"), holder);
+    if (!volume.ok()) return add_remedy(volume.status());
+    results[index].volume = *std::move(volume);
+    unfinished_names.erase(unfinished_names.begin());
+  }
+  return results;
 }
 
 Result<RestoreResult> BackupClient::prepare_volume(const Backup& backup,
@@ -174,9 +254,8 @@ Result<RestoreResult> BackupClient::prepare_volume(const Backup& backup,
   return RestoreResult{.volume = detached, .is_resumed = true};
 }
 
-Status BackupClient::fill_volume(const Backup& backup, RestoreResult& result) {
+Status BackupClient::fill_volume(const Backup& backup, const json& holder, RestoreResult& result) {
   const std::string target = make_volume_target(get_text_field(result.volume, "id"));
-  const json holder = make_restore_holder();
   json attach_body = holder;
   attach_body["restoring_from"] = backup.format_id();
   if (!backup.manifest->source().wrapped_key().empty()) {
@@ -187,16 +266,9 @@ Status BackupClient::fill_volume(const Backup& backup, RestoreResult& result) {
   BULKHEAD_ASSIGN_OR_RETURN(attachment, api_.call({"POST", target + "/attach", attach_body}));
   BULKHEAD_ASSIGN_OR_RETURN(device,
                             open_attached_device(attachment.dump(), credentials_, sealing_key_));
-  const Result<std::uint64_t> downloaded_bytes =
-      restore_backup(backup, *device, result.is_resumed, transfer_);
-  device.reset();
-  if (!downloaded_bytes.ok()) {
-    api_.call({"POST", target + "/detach", holder}).IgnoreError();  // So that it can be deleted.
-    return downloaded_bytes.status();
-  }
-  BULKHEAD_ASSIGN_OR_RETURN(volume, complete_restore(get_text_field(result.volume, "id"), holder));
-  result.volume = std::move(volume);
-  result.downloaded_bytes = *downloaded_bytes;
+  BULKHEAD_ASSIGN_OR_RETURN(downloaded_bytes,
+                            restore_backup(backup, *device, result.is_resumed, transfer_));
+  result.downloaded_bytes = downloaded_bytes;
   return {};
 }
 

@@ -44,13 +44,25 @@ class BackupClient {
   Result<CreateResult> back_up_snapshot(ObjectStore& store, const std::string& volume_id,
                                         const std::string& snapshot_name, bool is_full = false,
                                         const std::string& expected_content_id = "");
+  // Backs up each snapshot of the group that the named one is part of.
+  Result<std::vector<CreateResult>> back_up_group(ObjectStore& store, const std::string& volume_id,
+                                                  const std::string& snapshot_name,
+                                                  bool is_full = false,
+                                                  const std::string& expected_content_id = "");
   // Creates the volume, or resumes its interrupted restore from the same backup. Nobody else can
   // attach it until its data is verified.
   Result<RestoreResult> restore_volume(const Backup& backup, const RestoreTarget& target);
+  // Likewise, and none can be attached until the data of all is verified.
+  struct Restore {
+    const Backup* backup = nullptr;
+    RestoreTarget target;
+  };
+  Result<std::vector<RestoreResult>> restore_volumes(const std::vector<Restore>& restores);
 
  private:
   Result<RestoreResult> prepare_volume(const Backup& backup, const RestoreTarget& target);
-  Status fill_volume(const Backup& backup, RestoreResult& result);
+  // Leaves the volume attached to `holder`.
+  Status fill_volume(const Backup& backup, const nlohmann::json& holder, RestoreResult& result);
   Result<nlohmann::json> complete_restore(const std::string& volume_id,
                                           const nlohmann::json& holder);
 

@@ -88,4 +88,41 @@ Result<Backup> find_complete_backup(ObjectStore& store, const std::string& tenan
                     backup.format_id());
 }
 
+Result<std::vector<Backup>> list_group_backups(ObjectStore& store, const Backup& member,
+                                               std::size_t thread_count) {
+  BULKHEAD_RETURN_IF_ERROR(member.manifest.status());
+  const std::string& group_id = member.manifest->source().group_id();
+  if (group_id.empty()) {
+    return make_error(StatusCode::kFailedPrecondition, "backup {} is not of a group snapshot",
+                      member.format_id());
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(backups, list_backups(store, member.series.get_tenant(), thread_count));
+  std::erase_if(backups, [&](const Backup& backup) {
+    return !backup.manifest.ok() || backup.manifest->source().group_id() != group_id;
+  });
+  return std::move(backups);
+}
+
+Result<std::vector<Backup>> find_complete_group(ObjectStore& store, const Backup& member,
+                                                std::size_t thread_count) {
+  BULKHEAD_ASSIGN_OR_RETURN(backups, list_group_backups(store, member, thread_count));
+  backups.push_back(member);
+  std::map<std::string, const Backup*> latest_backups;  // By volume id.
+  for (const Backup& backup : backups) {
+    if (backup.stage == Stage::kComplete)
+      latest_backups[backup.manifest->source().volume_id()] = &backup;
+  }
+  const pb::BackupSource& source = member.manifest->source();
+  if (latest_backups.size() < source.group_volume_count()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the store has complete backups of only {} of the {} volumes of group "
+                      "snapshot {}\nBack up the group again, or use another group's backups.",
+                      latest_backups.size(), source.group_volume_count(), source.group_id());
+  }
+  std::vector<Backup> result;
+  result.reserve(latest_backups.size());
+  for (const auto& [volume_id, backup] : latest_backups) result.push_back(*backup);
+  return result;
+}
+
 }  // namespace bulkhead::backup

@@ -32,4 +32,11 @@ Result<Backup> find_backup(ObjectStore& store, const std::string& tenant, const 
 Result<Backup> find_complete_backup(ObjectStore& store, const std::string& tenant,
                                     const BackupId& id);
 
+// Every backup of the group snapshot that `member` is of, oldest first. Each has a valid manifest.
+Result<std::vector<Backup>> list_group_backups(ObjectStore& store, const Backup& member,
+                                               std::size_t thread_count);
+// One complete backup of each volume of that group: `member`, and the latest of the others.
+Result<std::vector<Backup>> find_complete_group(ObjectStore& store, const Backup& member,
+                                                std::size_t thread_count);
+
 }  // namespace bulkhead::backup

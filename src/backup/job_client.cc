@@ -18,6 +18,7 @@ ApiRequest make_api_request(const std::string& store_name, const pb::BackupReque
   std::string query = "?";
   if (!request.tenant().empty()) query += "tenant=" + encode_url_component(request.tenant());
   json body = json::object({{"bytes_per_second", request.bytes_per_second()}});
+  if (request.is_group()) body["group"] = true;
   switch (request.action()) {
     case pb::BackupRequest::CREATE:
       body.update({{"volume_id", request.volume_id()},
@@ -27,13 +28,15 @@ ApiRequest make_api_request(const std::string& store_name, const pb::BackupReque
     case pb::BackupRequest::VERIFY:
       return {"POST", backup + "/verify" + query, body};
     case pb::BackupRequest::RESTORE:
-      body.update({{"zone", request.zone()}, {"name", request.volume_name()}});
+      body["zone"] = request.zone();
+      body[request.is_group() ? "name_suffix" : "name"] =
+          request.is_group() ? request.name_suffix() : request.volume_name();
       if (request.has_segment_size_bytes())
         body["segment_size_bytes"] = request.segment_size_bytes();
       if (request.requires_encryption()) body["encrypt"] = true;
       return {"POST", backup + "/restore" + query, body};
     case pb::BackupRequest::DELETE:
-      return {"DELETE", backup + query};
+      return {"DELETE", backup + query + (request.is_group() ? "&group=true" : "")};
     default:
       if (!request.volume_id().empty())
         query += "&volume_id=" + encode_url_component(request.volume_id());

@@ -42,6 +42,16 @@ json render_backup(const Backup& backup) {
        {"changed_bytes", count_owned_bytes(manifest, backup.suffix)},
        {"base_id",
         manifest.base().empty() ? json() : json(backup.series.format_id(manifest.base()))}});
+  if (!manifest.source().group_id().empty()) {
+    result.update({{"group_id", manifest.source().group_id()},
+                   {"group_volume_count", manifest.source().group_volume_count()}});
+  }
+  return result;
+}
+
+json render_created_backup(const CreateResult& created) {
+  json result = render_backup(created.backup);
+  result.update({{"uploaded_bytes", created.uploaded_bytes}, {"is_resumed", created.is_resumed}});
   return result;
 }
 
@@ -71,21 +81,12 @@ class RequestRunner {
   }
 
   Result<json> run_action() {
-    if (request_.action() == pb::BackupRequest::CREATE) return back_up_snapshot();
-    const bool is_restore = request_.action() == pb::BackupRequest::RESTORE;
-    BULKHEAD_ASSIGN_OR_RETURN(
-        tenant, fetch_visible_tenant(context_.api, is_restore ? "" : request_.tenant()));
-    if (request_.action() == pb::BackupRequest::LIST) return render_backup_list(tenant);
-    BULKHEAD_ASSIGN_OR_RETURN(id, parse_backup_id(request_.backup_id()));
-    if (request_.action() == pb::BackupRequest::DELETE) {
-      BULKHEAD_ASSIGN_OR_RETURN(found, find_backup(store_, tenant, id));
-      BULKHEAD_RETURN_IF_ERROR(delete_backup(found.series, found.suffix, transfer_.thread_count));
-      return json::object({{"id", found.format_id()}});
+    if (request_.action() == pb::BackupRequest::LIST) {
+      BULKHEAD_ASSIGN_OR_RETURN(tenant, fetch_visible_tenant(context_.api, request_.tenant()));
+      return render_backup_list(tenant);
     }
-    BULKHEAD_ASSIGN_OR_RETURN(backup, find_complete_backup(store_, tenant, id));
-    if (is_restore) return restore_volume(backup);
-    BULKHEAD_RETURN_IF_ERROR(verify_backup(backup, transfer_));
-    return render_backup(backup);
+    BULKHEAD_ASSIGN_OR_RETURN(results, run_for_each_volume());
+    return request_.is_group() ? json::object({{"members", results}}) : results.front();
   }
 
  private:
@@ -94,25 +95,84 @@ class RequestRunner {
     return {*context_.api, context_.agent_credentials, transfer_, request_.request_id()};
   }
 
-  Result<json> back_up_snapshot() {
-    BULKHEAD_ASSIGN_OR_RETURN(created, make_client().back_up_snapshot(
-                                           store_, request_.volume_id(), request_.snapshot_name(),
-                                           request_.is_full(), request_.content_id()));
-    json result = render_backup(created.backup);
-    result.update({{"uploaded_bytes", created.uploaded_bytes}, {"is_resumed", created.is_resumed}});
-    return result;
+  // Returns an array with one result for each volume or backup.
+  Result<json> run_for_each_volume() {
+    if (request_.action() == pb::BackupRequest::CREATE) return back_up_snapshots();
+    BULKHEAD_ASSIGN_OR_RETURN(backups, select_backups());
+    if (request_.action() == pb::BackupRequest::RESTORE) return restore_volumes(backups);
+    json results = json::array();
+    for (const Backup& backup : backups) {
+      const bool is_deletion = request_.action() == pb::BackupRequest::DELETE;
+      BULKHEAD_RETURN_IF_ERROR(
+          is_deletion ? delete_backup(backup.series, backup.suffix, transfer_.thread_count)
+                      : verify_backup(backup, transfer_));
+      results.push_back(is_deletion ? json::object({{"id", backup.format_id()}})
+                                    : render_backup(backup));
+    }
+    return results;
   }
 
-  Result<json> restore_volume(const Backup& backup) {
-    RestoreTarget target{request_.zone(), request_.volume_name(), request_.tenant()};
-    if (request_.has_segment_size_bytes()) target.segment_size = request_.segment_size_bytes();
-    target.requires_encryption = request_.requires_encryption();
-    BULKHEAD_ASSIGN_OR_RETURN(restored, make_client().restore_volume(backup, target));
-    json result = restored.volume;
-    result.update({{"backup_id", backup.format_id()},
-                   {"downloaded_bytes", restored.downloaded_bytes},
-                   {"is_resumed", restored.is_resumed}});
-    return result;
+  Result<std::vector<Backup>> select_backups() {
+    const bool is_restore = request_.action() == pb::BackupRequest::RESTORE;
+    const bool is_deletion = request_.action() == pb::BackupRequest::DELETE;
+    BULKHEAD_ASSIGN_OR_RETURN(
+        tenant, fetch_visible_tenant(context_.api, is_restore ? "" : request_.tenant()));
+    BULKHEAD_ASSIGN_OR_RETURN(id, parse_backup_id(request_.backup_id()));
+    BULKHEAD_ASSIGN_OR_RETURN(named, is_deletion ? find_backup(store_, tenant, id)
+                                                 : find_complete_backup(store_, tenant, id));
+    if (!request_.is_group() || named.stage == Stage::kDeleted)
+      return std::vector{std::move(named)};
+    if (!is_deletion) return find_complete_group(store_, named, transfer_.thread_count);
+    BULKHEAD_ASSIGN_OR_RETURN(backups, list_group_backups(store_, named, transfer_.thread_count));
+    // The named one is the last, so that an interrupted deletion can be repeated.
+    std::stable_partition(backups.begin(), backups.end(), [&](const Backup& backup) {
+      return backup.format_id() != named.format_id();
+    });
+    return std::move(backups);
+  }
+
+  Result<json> back_up_snapshots() {
+    if (!request_.is_group()) {
+      BULKHEAD_ASSIGN_OR_RETURN(created, make_client().back_up_snapshot(
+                                             store_, request_.volume_id(), request_.snapshot_name(),
+                                             request_.is_full(), request_.content_id()));
+      return json::array({render_created_backup(created)});
+    }
+    BULKHEAD_ASSIGN_OR_RETURN(
+        group, make_client().back_up_group(store_, request_.volume_id(), request_.snapshot_name(),
+                                           request_.is_full(), request_.content_id()));
+    json results = json::array();
+    for (const CreateResult& created : group) results.push_back(render_created_backup(created));
+    return results;
+  }
+
+  Result<json> restore_volumes(const std::vector<Backup>& backups) {
+    std::vector<BackupClient::Restore> restores;
+    std::set<std::string> names;
+    for (const Backup& backup : backups) {
+      RestoreTarget target{request_.zone(), request_.volume_name(), request_.tenant()};
+      if (request_.is_group()) {
+        target.name = backup.manifest->source().volume_name() + request_.name_suffix();
+        BULKHEAD_RETURN_IF_ERROR(check_name("volume name", target.name));
+      }
+      if (!names.insert(target.name).second) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "two of the group's volumes were named {}\nRestore them one by one.",
+                          backup.manifest->source().volume_name());
+      }
+      if (request_.has_segment_size_bytes()) target.segment_size = request_.segment_size_bytes();
+      target.requires_encryption = request_.requires_encryption();
+      restores.push_back({&backup, std::move(target)});
+    }
+    BULKHEAD_ASSIGN_OR_RETURN(restored, make_client().restore_volumes(restores));
+    json results = json::array();
+    for (std::size_t index = 0; index < restored.size(); ++index) {
+      results.push_back(restored[index].volume);
+      results.back().update({{"backup_id", backups[index].format_id()},
+                             {"downloaded_bytes", restored[index].downloaded_bytes},
+                             {"is_resumed", restored[index].is_resumed}});
+    }
+    return results;
   }
 
   Result<json> render_backup_list(const std::string& tenant) {

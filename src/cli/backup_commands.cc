@@ -88,6 +88,7 @@ Result<pb::BackupRequest> make_backup_request(BackupAction action, const Argumen
   request.set_action(action);
   request.set_tenant(arguments.get_text("--tenant"));
   if (arguments.has("--tenant")) BULKHEAD_RETURN_IF_ERROR(check_name("tenant", request.tenant()));
+  request.set_is_group(arguments.has("--group"));
   std::uint64_t rate = 0;
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--rate-limit", parse_rate, rate));
   request.set_bytes_per_second(rate);
@@ -106,7 +107,12 @@ Result<pb::BackupRequest> make_backup_request(BackupAction action, const Argumen
     request.set_is_full(arguments.has("--full"));
   } else if (action == pb::BackupRequest::RESTORE) {
     request.set_zone(session->get_zone());
+    if (arguments.has(request.is_group() ? "--name" : "--suffix")) {
+      return absl::InvalidArgumentError(
+          "--name is for one volume, and --suffix for a group\nPass either --name, or --group.");
+    }
     request.set_volume_name(arguments.get_text("--name"));
+    request.set_name_suffix(arguments.get_text("--suffix"));
     request.set_requires_encryption(arguments.has("--encrypt"));
     std::optional<std::uint64_t> segment_size;
     BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--segment-size", parse_size, segment_size));
@@ -149,22 +155,28 @@ Result<json> run_backup_action(BackupAction action, const Arguments& arguments,
 }
 
 std::string format_backups(const json& result) {
-  std::vector<Row> rows{
-      {"ID", "TENANT", "VOLUME", "SNAPSHOT", "STATE", "SIZE", "DATA", "CHANGED", "CREATED"}};
+  std::vector<Row> rows{{"ID", "TENANT", "VOLUME", "SNAPSHOT", "STATE", "SIZE", "DATA", "CHANGED",
+                         "CREATED", "GROUP"}};
   for (const char* key : {"backups", "unusable_backups"}) {
     for (const json& entry : result.at(key)) {
       rows.push_back({format_field(entry, "id"), format_field(entry, "tenant"),
                       format_field(entry, "volume_name"), format_field(entry, "snapshot"),
                       format_field(entry, "state"), format_size_field(entry, "size_bytes"),
                       format_size_field(entry, "data_bytes"),
-                      format_size_field(entry, "changed_bytes"),
-                      format_field(entry, "created_at")});
+                      format_size_field(entry, "changed_bytes"), format_field(entry, "created_at"),
+                      format_field(entry, "group_id")});
     }
   }
   return rows.size() > 1 ? format_table(rows) : "No backups.";
 }
 
 std::string format_backup_result(BackupAction action, const json& result) {
+  if (result.contains("members")) {
+    std::vector<std::string> lines;
+    for (const json& member : result.at("members"))
+      lines.push_back(format_backup_result(action, member));
+    return fmt::format("{}", fmt::join(lines, "\n"));
+  }
   switch (action) {
     case pb::BackupRequest::CREATE:
       return fmt::format("Created {} backup {} of {}@{}, and uploaded {}.",
@@ -215,6 +227,7 @@ CommandList list_backup_commands() {
   const Parameter id{"ID", kRequired, "", "The backup's id"};
   const Parameter from{"--from", kRequired, "URL", url_description};
   const Parameter rate{"--rate-limit", kOptional, "RATE", "Of uncompressed data (default: none)"};
+  const Parameter group{"--group", kFlag, "", "Every volume of its group snapshot"};
   const Parameter threads{"--threads", kOptional, "COUNT", "Parallel transfers (default: 16)"};
   const Parameter credentials{"--credentials", kOptional, "DIR",
                               "An agent's TLS files (default: those of this host's agent)"};
@@ -228,6 +241,7 @@ CommandList list_backup_commands() {
                            {{"SNAPSHOT", kRequired, "", "VOLUME@NAME"},
                             {"--to", kRequired, "URL", url_description},
                             {"--full", kFlag, "", "Share no data with earlier backups"},
+                            group,
                             rate,
                             threads,
                             credentials,
@@ -242,12 +256,12 @@ CommandList list_backup_commands() {
                           {"backup verify",
                            "Read all of a backup and check its checksums",
                            "backup verify bak-5f3a9c0e-12d4b7685be1c0a9 --from s3://backups/eu",
-                           {id, from, rate, threads}}),
+                           {id, from, group, rate, threads}}),
       make_backup_command(pb::BackupRequest::DELETE,
                           {"backup delete",
                            "Delete a backup. The others stay whole",
                            "backup delete bak-5f3a9c0e-12d4b7685be1c0a9 --from s3://backups/eu",
-                           {id, from, threads}}),
+                           {id, from, group, threads}}),
       make_backup_command(
           pb::BackupRequest::RESTORE,
           {"backup restore",
@@ -255,7 +269,9 @@ CommandList list_backup_commands() {
            "backup restore bak-5f3a9c0e-12d4b7685be1c0a9 --from s3://backups/eu --name db --zone b",
            {id,
             from,
-            {"--name", kRequired, "NAME", "Of the new volume"},
+            {"--name", kOptional, "NAME", "Of the new volume", "--group"},
+            group,
+            {"--suffix", kOptional, "TEXT", "With --group, follows each volume's former name"},
             make_zone_parameter(),
             {"--segment-size", kOptional, "SIZE", "0 for one pair (default: that of the source)"},
             {"--encrypt", kFlag, "", "Encrypt the volume, also if the backup is plaintext"},

@@ -10,6 +10,7 @@ namespace bulkhead {
 CommandList list_volume_commands();
 CommandList list_activity_commands();
 CommandList list_snapshot_commands();
+CommandList list_snapshot_group_commands();
 CommandList list_backup_commands();
 CommandList list_backup_job_commands();
 CommandList list_lifecycle_commands();

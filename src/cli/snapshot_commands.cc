@@ -45,10 +45,11 @@ Status revert_volume(const CliSession& session) {
 
 std::string format_snapshots(const json& result) {
   if (result.at("snapshots").empty()) return "No snapshots.";
-  std::vector<Row> rows{{"NAME", "SIZE", "HEALTH", "CREATED"}};
+  std::vector<Row> rows{{"NAME", "SIZE", "HEALTH", "CREATED", "GROUP"}};
   for (const json& snapshot : result.at("snapshots")) {
     rows.push_back({format_field(snapshot, "name"), format_size_field(snapshot, "size_bytes"),
-                    format_field(snapshot, "health"), format_field(snapshot, "created_at")});
+                    format_field(snapshot, "health"), format_field(snapshot, "created_at"),
+                    format_field(snapshot, "group_id")});
   }
   return format_table(rows);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/volume_resolver.h"
+#include "cli/volume_view.h"
 
 namespace bulkhead {
 
@@ -25,6 +26,19 @@ inline Result<SnapshotReference> resolve_snapshot(const CliSession& session,
   BULKHEAD_ASSIGN_OR_RETURN(
       volume, fetch_named_volume(session, text.substr(0, separator), UncertainName::kRefuse));
   return SnapshotReference{std::move(volume), text.substr(separator + 1)};
+}
+
+// Returns the API's Snapshot object.
+inline Result<nlohmann::json> fetch_snapshot(const CliSession& session,
+                                             const SnapshotReference& reference) {
+  BULKHEAD_ASSIGN_OR_RETURN(
+      list, session.api.call({"GET", get_volume_target(reference.volume) + "/snapshots"}));
+  for (const nlohmann::json& snapshot : list.at("snapshots")) {
+    if (snapshot.at("name") == reference.name) return snapshot;
+  }
+  return make_error(StatusCode::kNotFound,
+                    "volume {} has no snapshot {:?}\n`bulkhead snapshot list` shows them.",
+                    get_qualified_name(reference.volume), reference.name);
 }
 
 }  // namespace bulkhead

@@ -51,17 +51,10 @@ Status parse_limits_into(const Arguments& arguments, json& limits) {
 Status add_clone_source(const CliSession& session, json& body) {
   BULKHEAD_ASSIGN_OR_RETURN(
       source, resolve_snapshot(session, session.arguments.get_text("--from-snapshot")));
-  BULKHEAD_ASSIGN_OR_RETURN(
-      list, session.api.call({"GET", get_volume_target(source.volume) + "/snapshots"}));
-  for (const json& snapshot : list.at("snapshots")) {
-    if (snapshot.at("name") != source.name) continue;
-    body["source"] = {{"volume_id", source.volume.at("id")}, {"snapshot", source.name}};
-    body["size_bytes"] = snapshot.at("size_bytes");
-    return {};
-  }
-  return make_error(StatusCode::kNotFound,
-                    "volume {} has no snapshot {:?}\n`bulkhead snapshot list` shows them.",
-                    get_qualified_name(source.volume), source.name);
+  BULKHEAD_ASSIGN_OR_RETURN(snapshot, fetch_snapshot(session, source));
+  body["source"] = {{"volume_id", source.volume.at("id")}, {"snapshot", source.name}};
+  body["size_bytes"] = snapshot.at("size_bytes");
+  return {};
 }
 
 Status create_volume(const CliSession& session) {

@@ -361,6 +361,15 @@ std::string format_explanation(const json& explanation) {
         "snapshots "
         "or volumes.\nDeleting the snapshot cancels the revert.\n";
   }
+  if (std::ranges::any_of(
+          volume.value("pending_operations", json::array()),
+          [](const json& operation) { return operation.at("kind") == "group_snapshot"; })) {
+    text += fmt::format(
+        "Its group snapshot waits until every volume of the group has two replicas. No write "
+        "waits\nfor it, but further snapshots and reverts do. To see its volumes:\n"
+        "  bulkhead snapshot list-groups --zone {}\n",
+        format_field(volume, "zone"));
+  }
   return text + format_kept_copies(volume, explanation.value("kept_copies", json::array()));
 }
 

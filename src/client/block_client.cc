@@ -232,8 +232,11 @@ std::unique_ptr<ResumableVolume> open_pair(ClientContext& context, VolumeAttachm
 
 }  // namespace
 
-BlockClient::BlockClient(Runtime& runtime, Network& network, std::uint64_t lock_id)
-    : context_(std::make_unique<ClientContext>(runtime, network, lock_id)) {}
+BlockClient::BlockClient(Runtime& runtime, Network& network, std::uint64_t lock_id,
+                         GroupCutTable* group_cuts)
+    : context_(std::make_unique<ClientContext>(
+          runtime, network, lock_id,
+          group_cuts != nullptr ? *group_cuts : GroupCutTable::get_process_table())) {}
 
 BlockClient::~BlockClient() = default;
 

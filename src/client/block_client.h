@@ -154,14 +154,17 @@ struct StallSummary {
 };
 
 struct ClientContext;
+class GroupCutTable;
 
 // The volumes of one thread, which share one connection per node. It must outlive them.
 class BlockClient {
  public:
   // Clients with the same `lock_id` must never have one attachment open at the same time, for
   // example because each holds an exclusive lock. Such a client takes over from its predecessor
-  // without a controller. 0 selects a random value.
-  BlockClient(Runtime& runtime, Network& network, std::uint64_t lock_id = 0);
+  // without a controller. 0 selects a random value. Only a simulated process has `group_cuts`: all
+  // clients of a real one share one table, and cut a group snapshot together.
+  BlockClient(Runtime& runtime, Network& network, std::uint64_t lock_id = 0,
+              GroupCutTable* group_cuts = nullptr);
   ~BlockClient();
 
   // For the `sealed_key` of the volumes that are opened from now on.

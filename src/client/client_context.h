@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/connection_pool.h"
+#include "client/group_cut_table.h"
 #include "client/node_link.h"
 #include "client/volume_locator.h"
 
@@ -19,8 +20,9 @@ class VolumeSession;
 
 // What the volumes of one BlockClient share.
 struct ClientContext {
-  ClientContext(Runtime& runtime, Network& network, std::uint64_t lock_id)
-      : runtime(runtime), network(network), lock_id(lock_id) {}
+  ClientContext(Runtime& runtime, Network& network, std::uint64_t lock_id,
+                GroupCutTable& group_cuts)
+      : runtime(runtime), network(network), lock_id(lock_id), group_cuts(group_cuts) {}
 
   // A relay never shares a link with requests, even if a node's two ports have been exchanged.
   enum class LinkPurpose { kRequests, kRelay };
@@ -32,6 +34,7 @@ struct ClientContext {
   Runtime& runtime;
   Network& network;
   std::uint64_t lock_id;  // See Open.lock_id.
+  GroupCutTable& group_cuts;
   // Ids are never reused, so a late message matches nothing.
   std::uint64_t last_request_id = 0;
   Time congested_at = Time::min();  // See NodeLink.

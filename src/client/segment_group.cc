@@ -23,12 +23,12 @@ void SegmentGroup::end_sessions(const Status& status) {
   for (const auto& handler : end_handlers_) handler(status);
 }
 
-void SegmentGroup::raise_snapshot_id(std::uint64_t snapshot_id) {
-  if (snapshot_id <= snapshot_id_) return;
-  snapshot_id_ = snapshot_id;
-  // A marker is a write, so a client that has only read leaves the cuts to the servers.
-  const auto claimed_count = std::ranges::count_if(sessions_, &VolumeSession::is_claimed);
-  if (claimed_count > 0 && claimed_count < std::ssize(sessions_)) claim_.start();
+bool SegmentGroup::has_claimed_segment() const {
+  return std::ranges::any_of(sessions_, &VolumeSession::is_claimed);
+}
+
+void SegmentGroup::push_snapshot_markers() {
+  if (!std::ranges::all_of(sessions_, &VolumeSession::is_claimed)) claim_.start();
   for (VolumeSession* session : sessions_) {
     session->push_snapshot_marker();
     session->advance();

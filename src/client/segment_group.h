@@ -7,6 +7,7 @@
 #include "client/config_check.h"
 #include "client/request_limiter.h"
 #include "client/segment_claim.h"
+#include "client/volume_cut.h"
 #include "common/status.h"
 #include "io/runtime.h"
 #include "protocol/payload_file.h"
@@ -35,14 +36,13 @@ class SegmentGroup {
   // Of a snapshot. One answer holds for all segments, so only one of them asks at a time.
   std::weak_ptr<void>& get_existence_query() { return existence_query_; }
 
-  // From now on, no write reaches a segment that has not cut this snapshot.
-  void raise_snapshot_id(std::uint64_t snapshot_id);
-  [[nodiscard]] std::uint64_t get_snapshot_id() const { return snapshot_id_; }
-  [[nodiscard]] std::uint64_t get_client_id() const { return client_id_; }
-
+  VolumeCut& get_cut() { return cut_; }
   RequestLimiter& get_limiter() { return limiter_; }
 
  private:
+  [[nodiscard]] bool has_claimed_segment() const;
+  void push_snapshot_markers();
+
   Runtime& runtime_;
   std::vector<VolumeSession*> sessions_;
   std::vector<std::function<void(const Status&)>> end_handlers_;
@@ -50,9 +50,9 @@ class SegmentGroup {
   SegmentClaim claim_{runtime_, sessions_};
   ConfigCheck config_check_{runtime_};
   std::weak_ptr<void> existence_query_;
-  std::uint64_t snapshot_id_ = 0;
-  // Any attachment number can be added without an overflow to 0.
-  const std::uint64_t client_id_ = runtime_.get_random() / 2 + 1;
+  VolumeCut cut_{runtime_,
+                 {.is_writer = [this] { return has_claimed_segment(); },
+                  .push_markers = [this] { push_snapshot_markers(); }}};
   RequestLimiter limiter_{runtime_};
 };
 

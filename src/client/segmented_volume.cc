@@ -76,10 +76,6 @@ void SegmentedVolume::apply_config(const pb::VolumeConfig& config) {
     size_ = get_volume_size(config);
     open_unknown_segments(count_segments(config.layout()));
   }
-  for (const pb::VolumeOperation& operation : config.operations()) {
-    if (operation.snapshot().is_cut_by_client())
-      group_.raise_snapshot_id(operation.snapshot().snapshot_id());
-  }
   if (handlers_.on_config_changed) handlers_.on_config_changed(config);
 }
 

@@ -57,7 +57,7 @@ VolumeSession::VolumeSession(ClientContext& context, VolumeAttachment attachment
   attachment_.config.has_primary() ? prefetch_mirror_address() : locate_members();
   keep_session_for_peer();
   if (group_ == nullptr) return;
-  passed_snapshot_id_ = group_->get_snapshot_id();
+  passed_snapshot_id_ = get_cut().poll_snapshot_id();
   group_->add_session(*this);
 }
 
@@ -403,6 +403,7 @@ void VolumeSession::advance_primary() {
       auto request = queue_.start_next(context_.last_request_id + 1, may_write);
       if (!request) break;
       if (group_ != nullptr) prepare_segment_request(*request);
+      if (passed_snapshot_id_ != get_cut().poll_snapshot_id()) add_snapshot_id(*request);
       send_request(*std::move(request));
     }
   } else if (is_primary_refusing_) {
@@ -437,41 +438,19 @@ bool VolumeSession::admit_segment_request(bool may_write) {
 void VolumeSession::prepare_segment_request(IoQueue::Request& request) {
   request.throttled_wait = std::exchange(unreported_throttled_wait_, {});
   const bool is_claim = request.kind == pb::IoRequest::BLOCK_STATUS && request.is_base_read;
-  if (request.kind != pb::IoRequest::SNAPSHOT_MARKER && !is_claim) {
+  if (request.kind == pb::IoRequest::SNAPSHOT_MARKER) return;
+  if (!is_claim) {
     const bool is_read = request.kind == pb::IoRequest::READ;
     // The client's own probes of all segments would take the guest's turns. A read-modify-write
     // counts once, as its write.
     if (!request.is_probe && !request.is_base_read)
       group_->get_limiter().charge_request(is_read ? request.range.length : request.payload.size());
-  } else if (!can_write() || (is_claim && is_claim_outdated_)) {
+  } else if (!can_write() || is_claim_outdated_) {
     // A live migration or a successor may have taken the write access, so a probe replaces it.
-    request = {.kind = pb::IoRequest::BLOCK_STATUS, .range = {0, kBlockSize}, .is_probe = true};
-  } else if (is_claim) {
+    request = make_probe_request();
+  } else {
     request.claim_unix_nanoseconds = group_->get_claim().get_unix_nanoseconds();
   }
-  if (passed_snapshot_id_ == group_->get_snapshot_id()) return;
-  if (request.kind != pb::IoRequest::SNAPSHOT_MARKER && is_bug_injected("cut_only_at_markers"))
-    return;
-  request.snapshot_id = group_->get_snapshot_id();
-  // Another host may have written between two attachment numbers.
-  request.snapshot_client_id = group_->get_client_id() + attachment_.config.attachment_number();
-}
-
-void VolumeSession::push_snapshot_marker() {
-  const std::uint64_t snapshot_id = group_->get_snapshot_id();
-  if (!end_status_.ok() || !can_write() || !is_claimed() || has_marker_ ||
-      passed_snapshot_id_ == snapshot_id) {
-    return;
-  }
-  has_marker_ = true;
-  queue_.push_snapshot_marker(
-      [this, snapshot_id](const Status& status, const pb::IoReply&, const Buffer&) {
-        has_marker_ = false;
-        if (!status.ok()) return;
-        ++answered_marker_count_;
-        passed_snapshot_id_ = snapshot_id;
-        push_snapshot_marker();
-      });
 }
 
 void VolumeSession::push_claim() {
@@ -831,6 +810,8 @@ void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_co
     stalled_interval_count_ = locate_count_ = last_locate_interval_ = 0;
   }
   report_config();
+  // The report has opened the segments of a resize, which need markers too.
+  get_cut().apply_config(current, context_.group_cuts);
 }
 
 void VolumeSession::report_config() {

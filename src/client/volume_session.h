@@ -57,7 +57,7 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   // again. Call it from the event loop.
   void finish_withdrawal();
 
-  // Makes the segment cut its group's snapshot, also if it gets no write.
+  // Makes the pair cut its volume's snapshot, also if it gets no write.
   void push_snapshot_marker();
   // For SegmentClaim. A segment sends no write or marker until it is claimed.
   void push_claim();
@@ -110,6 +110,12 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   void prepare_segment_request(IoQueue::Request& request);
   void send_request(IoQueue::Request request);
   MemberRoute& get_mirror_route();
+  static IoQueue::Request make_probe_request() {
+    return {.kind = pb::IoRequest::BLOCK_STATUS, .range = {0, kBlockSize}, .is_probe = true};
+  }
+  VolumeCut::Handlers make_cut_handlers();
+  VolumeCut& get_cut() { return group_ != nullptr ? group_->get_cut() : own_cut_; }
+  void add_snapshot_id(IoQueue::Request& request);
   void advance_mirror();
   void send_watch(MemberRoute& route, bool requests_takeover);
   bool should_request_takeover();
@@ -161,7 +167,8 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   std::optional<pb::Open::SettledWriter> former_writer_;
   std::uint64_t settled_write_count_ = 0;  // The answered writes at the last report_settled().
 
-  std::uint64_t passed_snapshot_id_ = 0;  // The segment needs no cut up to this id.
+  VolumeCut own_cut_{context_.runtime, make_cut_handlers()};  // Unused in a segment.
+  std::uint64_t passed_snapshot_id_ = 0;  // The pair needs no cut up to this id.
   ClaimState claim_state_ = group_ == nullptr ? ClaimState::kComplete : ClaimState::kUnclaimed;
   Time claim_pushed_at_;
   bool is_claim_outdated_ = false;  // The pending one. A probe is sent in its place.

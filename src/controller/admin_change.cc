@@ -163,7 +163,7 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
 void AdminService::wait_for_snapshot_space(const AdminCallPointer& call, const char* cause) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(50);
   if (call->get_remaining_time() > 4 * kPollInterval) {
-    runtime_.schedule(kPollInterval, scope_.wrap([this, call] { change_volume(call); }));
+    runtime_.schedule(kPollInterval, scope_.wrap([this, call] { handle_call(call); }));
     return;
   }
   call->send_reply(make_error(StatusCode::kUnavailable, "{}: retry", cause));

@@ -40,35 +40,52 @@ bool is_order_independent(const pb::ControllerRequest& request) {
          request.has_list_kept_copies() || request.has_list_events() ||
          request.has_list_top_volumes() || request.has_list_usage() ||
          request.has_list_deleted_volumes() || request.has_sync_revocations() ||
-         request.has_get_zone_encryption();
+         request.has_get_zone_encryption() ||
+         (request.has_snapshot_group() &&
+          request.snapshot_group().action() <= pb::SnapshotGroupRequest::LIST);
 }
 
 }  // namespace
 
 AdminCall::AdminCall(AdminServer& server, std::uint64_t client_id, pb::ControllerRequest request,
                      Time deadline)
-    : server_(server), client_id_(client_id), request_(std::move(request)), deadline_(deadline) {
-  ++server_.get_call_count(request_);
+    : runtime_(server.runtime_),
+      server_(&server),
+      client_id_(client_id),
+      request_(std::move(request)),
+      deadline_(deadline) {
+  ++server_->get_call_count(request_);
 }
 
-AdminCall::~AdminCall() { --server_.get_call_count(request_); }
+AdminCall::AdminCall(Runtime& runtime, pb::ControllerRequest request, Time deadline,
+                     ReplyHandler on_reply)
+    : runtime_(runtime),
+      on_reply_(std::move(on_reply)),
+      request_(std::move(request)),
+      deadline_(deadline) {}
 
-Duration AdminCall::get_remaining_time() const { return deadline_ - server_.runtime_.get_time(); }
+AdminCall::~AdminCall() {
+  if (server_ != nullptr) --server_->get_call_count(request_);
+}
+
+Duration AdminCall::get_remaining_time() const { return deadline_ - runtime_.get_time(); }
 
 bool AdminCall::is_abandoned() const {
-  return get_remaining_time() <= Duration::zero() || !server_.clients_.contains(client_id_);
+  return get_remaining_time() <= Duration::zero() ||
+         (server_ != nullptr && !server_->clients_.contains(client_id_));
 }
 
 void AdminCall::send_reply(Result<pb::ControllerReply> reply) const {
-  const auto client = server_.clients_.find(client_id_);
-  if (client == server_.clients_.end()) return;
+  if (server_ == nullptr) return on_reply_(std::move(reply));
+  const auto client = server_->clients_.find(client_id_);
+  if (client == server_->clients_.end()) return;
   pb::ControllerReply message;
   if (reply.ok()) {
     message = *std::move(reply);
   } else {
     *message.mutable_error() = to_wire_error(reply.status());
   }
-  server_.send_reply(client->second, request_, std::move(message));
+  server_->send_reply(client->second, request_, std::move(message));
 }
 
 void AdminServer::accept(std::unique_ptr<Connection> connection) {

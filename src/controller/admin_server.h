@@ -17,6 +17,9 @@ class AdminCall {
  public:
   AdminCall(AdminServer& server, std::uint64_t client_id, pb::ControllerRequest request,
             Time deadline);
+  // A call of the controller itself. `on_reply` may never run once `deadline` has passed.
+  using ReplyHandler = std::function<void(Result<pb::ControllerReply>)>;
+  AdminCall(Runtime& runtime, pb::ControllerRequest request, Time deadline, ReplyHandler on_reply);
   AdminCall(const AdminCall&) = delete;
   AdminCall& operator=(const AdminCall&) = delete;
   ~AdminCall();
@@ -28,8 +31,10 @@ class AdminCall {
   void send_reply(Result<pb::ControllerReply> reply) const;
 
  private:
-  AdminServer& server_;
-  const std::uint64_t client_id_;
+  Runtime& runtime_;
+  AdminServer* const server_ = nullptr;  // Null with `on_reply_`.
+  const std::uint64_t client_id_ = 0;
+  const ReplyHandler on_reply_;
   const pb::ControllerRequest request_;
   const Time deadline_;
 };

@@ -46,6 +46,8 @@ void AdminService::handle_call(const AdminCallPointer& call) {
     case Request::kPromoteCopy:
     case Request::kChangeSnapshot:
       return change_volume(call);
+    case Request::kSnapshotGroup:
+      return handle_group_call(call);
     case Request::kListSnapshots:
       return reply_with_snapshots(call);
     case Request::kListKeptCopies:

@@ -51,6 +51,16 @@ class AdminService {
   void refuse_growth(const AdminCallPointer& call, const Status& error);
   // Commits a volume's record, and calls back once its segments' records have followed it.
   void commit_volume(pb::VolumeRecord record, RecordWriter::Priority priority, Callback on_done);
+  void handle_group_call(const AdminCallPointer& call);
+  void create_group(const AdminCallPointer& call);
+  // `parts` are the call's requests to each volume, and `volumes` the records that they have
+  // planned.
+  void start_group(const AdminCallPointer& call, const std::vector<pb::ControllerRequest>& parts,
+                   std::vector<pb::VolumeRecord> volumes);
+  void wait_for_group(const AdminCallPointer& call,
+                      const std::vector<pb::ControllerRequest>& parts);
+  // A deletion or a revert, as one call to each volume.
+  void change_group(const AdminCallPointer& call);
   void wait_for_snapshot_space(const AdminCallPointer& call, const char* cause);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
   // Replies with the error unless the volume's record would outlive a loss of etcd.

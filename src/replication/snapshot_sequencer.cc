@@ -21,7 +21,6 @@ std::optional<pb::SnapshotRecord> find_due_record(const Replica& replica, Client
   if (snapshot_id <= progress.last_snapshot_id()) return std::nullopt;
   pb::SnapshotRecord record;
   record.set_snapshot_id(snapshot_id);
-  if (!replica.get_config().has_layout()) return record;
   pb::CutEvidence& evidence = *record.mutable_evidence();
   if (snapshot_id == client_cut.snapshot_id) evidence.set_client_id(client_cut.client_id);
   if (replica.get_stored().last_sequence == progress.last_snapshot_sequence())

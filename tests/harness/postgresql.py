@@ -90,9 +90,10 @@ class Database:
         with self.start("postgres", "-k", self.work_directory, "-c", "listen_addresses=", "-c",
                         "shared_buffers=4MB", "-c", "max_wal_size=32MB") as server:
             wait_until(
-                lambda: subprocess.run([PROGRAM_DIRECTORY / "pg_isready", "-q"],
-                                       **self.options).returncode == 0,
+                lambda: server.poll() is not None or subprocess.run(
+                    [PROGRAM_DIRECTORY / "pg_isready", "-q"], **self.options).returncode == 0,
                 "PostgreSQL accepts connections", COMMAND_TIMEOUT_SECONDS)
+            assert server.poll() is None, "PostgreSQL does not start"
             yield server
 
     def count_commits(self) -> int:

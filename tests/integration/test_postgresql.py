@@ -1,5 +1,6 @@
 """PostgreSQL on ext4 on a volume, through nbdfuse and a loop device."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -7,18 +8,21 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from typing import Any
 
 import pytest
 
-from harness import MIB
+from harness import MIB, Cluster
 from harness.metrics import wait_for_leader
 from harness.postgresql import (
     COMMAND_TIMEOUT_SECONDS, Database, create_database, mount_device, open_block_device,
     run_command)
 from harness.s3_server import BUCKET
 
+GROUP_SNAPSHOT_COUNT = int(os.environ.get("BULKHEAD_GROUP_SNAPSHOT_COUNT", 2))
 BALANCE_QUERY = """
     SELECT (SELECT sum(abalance) FROM pgbench_accounts), (SELECT sum(delta) FROM pgbench_history),
         (SELECT sum(tbalance) FROM pgbench_tellers), (SELECT sum(bbalance) FROM pgbench_branches)"""
@@ -134,3 +138,80 @@ def test_backup_of_a_snapshot_taken_during_a_failover_restores_into_another_zone
     print(f"{min_count} commits acknowledged before the snapshot, {found_count} found, "
           f"{max_count} begun before its return, {len(transactions)} in all")
     assert 200 <= min_count <= found_count <= max_count < len(transactions)
+
+
+@contextlib.contextmanager
+def mount_data_and_wal(cluster: Cluster, directory: Path, suffix: str = "") -> Iterator[None]:
+    """Without `suffix`, the volumes are new. Others are the clones with that suffix."""
+    directory.mkdir()
+    with contextlib.ExitStack() as stack:
+        for name in ("data", "wal"):
+            device, fuse = stack.enter_context(
+                open_block_device(cluster.attach_volume(name + suffix), directory / f"{name}-fuse"))
+            if not suffix:
+                run_command("mkfs.ext4", "-q", "-b", "4096", "-E", "nodiscard", device)
+            stack.enter_context(mount_device(device, fuse, directory / name))
+            shutil.chown(directory / name, "postgres")
+        yield
+
+
+def recover_clones(cluster: Cluster, work_directory: Path, snapshot: str) -> int:
+    """Checks the clones of the snapshots, and returns the number of pgbench's commits."""
+    suffix = f"-{snapshot}"
+    for name in ("data", "wal"):
+        cluster.cli.run("volume", "create", name + suffix, "--zone", "a",
+                        "--from-snapshot", f"{name}@{snapshot}")
+    try:
+        with mount_data_and_wal(cluster, work_directory / snapshot, suffix):
+            database = Database(work_directory / snapshot / "data" / "files", work_directory)
+            with database.serve():
+                assert len(set(database.query(BALANCE_QUERY))) == 1, "the balances differ"
+                database.run("pg_amcheck", "--install-missing", "--heapallindexed", "postgres")
+                return database.count_commits()
+    finally:
+        for name in ("data", "wal"):
+            cluster.cli.run("volume", "detach", name + suffix, "--force")
+            cluster.cli.run("volume", "delete", name + suffix, "--purge")
+
+
+def test_database_on_two_volumes_recovers_from_group_snapshots(
+        start_cluster: Any, work_directory: Path) -> None:
+    cluster = start_cluster(servers_per_zone=3, set="agent.thread_count=2")
+    cli, directory = cluster.cli, work_directory / "source"
+    for name, option in [("data", "--segment-size=64MiB"), ("wal", "--encrypt")]:
+        cli.run("volume", "create", name, "--zone", "a", "--size", "256MiB", option)
+    (work_directory / "checkpoint.sql").write_text("CHECKPOINT;")
+    commit_ranges = []
+    with mount_data_and_wal(cluster, directory):
+        database = Database(directory / "data" / "files", work_directory)
+        database.run("initdb", "--data-checksums", "--auth=peer", "--wal-segsize=1", "-N",
+                     "--waldir", directory / "wal" / "files")
+        (directory / "data" / "files" / "pg_wal").unlink()
+        (directory / "data" / "files" / "pg_wal").symlink_to("../../wal/files")
+        run_command("sync", "--file-system", directory / "data", directory / "wal")
+        with database.serve(), contextlib.ExitStack() as stack:
+            database.run("pgbench", "--initialize", "--quiet")
+            # Only a checkpoint makes the data volume depend on recent WAL.
+            for option in ("--client=4", "--file=checkpoint.sql"):
+                stack.enter_context(database.start("pgbench", option, "--time=600", "--no-vacuum",
+                                                   stdout=subprocess.DEVNULL))
+            for index in range(GROUP_SNAPSHOT_COUNT):
+                database.wait_for_commits()
+                min_count = database.count_commits()
+                cli.run("snapshot", "create-group", f"group-{index}", "data", "wal")
+                # The commit of each client may be durable and not yet visible.
+                commit_ranges.append(range(min_count, database.count_commits() + 5))
+                cli.run("snapshot", "create", f"wal@control-{index}")
+                if index == 0:
+                    database.run("psql", "-Xc", "CHECKPOINT")
+                cli.run("snapshot", "create", f"data@control-{index}")
+    failed_indexes = []
+    for index, commit_range in enumerate(commit_ranges):
+        assert recover_clones(cluster, work_directory, f"group-{index}") in commit_range
+        try:
+            recover_clones(cluster, work_directory, f"control-{index}")
+        except (AssertionError, subprocess.CalledProcessError) as error:
+            print(f"control {index}: {error}")
+            failed_indexes.append(index)
+    print(f"{len(failed_indexes)} of {len(commit_ranges)} pairs of snapshots in turn have failed")
+    assert 0 in failed_indexes

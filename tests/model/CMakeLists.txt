@@ -49,6 +49,11 @@ add_model_test(succession old_disk holds)
 add_model_controls(succession BUGS SKIP_CONTROLLER IGNORE_MIN_NUMBER IGNORE_LOCK
                    OFFER_WITHOUT_SEQUENCE)
 
+add_model_test(groups two_volumes holds)
+add_model_test(groups witness fails WITNESS=1)
+add_model_controls(groups BUGS CUT_IN_TURN JOIN_COMPLETE_ATTEMPT CUT_ONLY_AT_MARKERS ACCEPT_ANY_CLIENT
+                   ACCEPT_FIRST_SERVER_CUT IGNORE_ATTACHMENTS IGNORE_ATTEMPT_ID SKIP_ROLL_FORWARD)
+
 add_model_test(segments two_clients holds)
 add_model_controls(segments BUGS SKIP_UNCLAIMED_SEGMENTS SKIP_CLAIMED_SEGMENTS SKIP_LATE_CHECK
                    COUNT_CLAIM_DURING_CHECK)

@@ -613,6 +613,7 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
     if (record.has_snapshots()) {
       record.mutable_snapshots()->clear_first_known_id();
       record.mutable_snapshots()->clear_pending_label();
+      record.mutable_snapshots()->clear_pending_group();
       record.mutable_snapshots()->clear_was_whole_before_revert();
     }
     operation.value = record.SerializeAsString();

@@ -1,6 +1,6 @@
 #include "controller/snapshots/revert_rules.h"
 
-#include "controller/snapshots/segment_snapshot_rules.h"
+#include "controller/snapshots/snapshot_operations.h"
 #include "controller/snapshots/snapshot_rules.h"
 #include "controller/volumes/volume_rules.h"
 #include "protocol/volume_operation.h"
@@ -16,7 +16,7 @@ void start_revert_attempt(pb::VolumeRecord& volume, const pb::VolumeOperation::R
   *attempt.mutable_revert() = revert;
   attempt.mutable_revert()->clear_is_refused();
   start_operation(volume, pb::VolumeOperation::kRevert) = std::move(attempt);
-  if (volume.has_layout()) volume.mutable_snapshots()->set_volume_version(volume.version() + 1);
+  mark_catalog_changed(volume);
 }
 
 pb::VolumeOperation::Revert& get_pending_revert(pb::VolumeRecord& volume) {

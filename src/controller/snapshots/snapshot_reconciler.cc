@@ -1,6 +1,6 @@
 #include "controller/snapshots/snapshot_reconciler.h"
 
-#include "controller/snapshots/segment_snapshot_rules.h"
+#include "controller/snapshots/snapshot_operations.h"
 #include "controller/snapshots/snapshot_rules.h"
 #include "controller/volumes/segment_rules.h"
 #include "controller/volumes/volume_rules.h"
@@ -25,8 +25,8 @@ SnapshotReconciler::SnapshotReconciler(Runtime& runtime, ZoneState& zone, NodeSe
     : runtime_(runtime),
       zone_(zone),
       configs_(configs),
-      draw_secret_(std::move(draw_secret)),
       reverts_(runtime, zone, configs, purger),
+      decider_(runtime, zone, configs, reverts_, std::move(draw_secret)),
       clones_(runtime, zone, configs, purger) {
   zone.snapshots.load_pairs(zone.volumes);
   // A node's plan accompanies the volume's config.
@@ -59,22 +59,11 @@ void SnapshotReconciler::reconcile_volume(VolumeId id) {
   // The scan finishes a clone with segments, because each check reads all of them.
   if (!current->has_layout()) clones_.check_volume(id);
   if (configs_.is_changing(id)) return schedule_reconciliation(id);
-  pb::VolumeRecord record = *current;
-  if (record.has_layout()) {
-    segmented_volumes_.schedule_volume(get_owner_id(record));
-    if (apply_segment_reports(record, zone_.snapshots))
-      configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});
-    return;
-  }
-  if (record.snapshots().has_pending_label()) {
-    record.mutable_snapshots()->mutable_pending_label()->set_created_unix_seconds(
-        std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
-  }
-  const std::optional<pb::SnapshotRefusal> refusal = find_revert_refusal(record, zone_.snapshots);
-  if ((refusal && apply_revert_outcome(record, {.refusal = *refusal},
-                                       reverts_.decide_policy(*current, *refusal))) ||
-      apply_snapshot_reports(record, zone_.snapshots, draw_secret_))
-    configs_.commit_record(std::move(record), RecordWriter::Priority::kRequest, {});
+  if (!current->has_layout()) return decider_.decide_volume(id);
+  decider_.schedule_volume(get_owner_id(*current));
+  pb::VolumeRecord segment = *current;
+  if (apply_pair_reports(segment, zone_.snapshots))
+    configs_.commit_record(std::move(segment), RecordWriter::Priority::kRequest, {});
 }
 
 void SnapshotReconciler::permit_refusal(const pb::ControllerRequest& request, VolumeId id) {
@@ -170,6 +159,14 @@ std::optional<Status> SnapshotReconciler::find_outcome(const pb::ControllerReque
                         "volume {} has bad blocks that are being repaired: repeat the request with "
                         "a new idempotency key",
                         record.name());
+    case pb::SNAPSHOT_GROUP_SPLIT:
+      return absl::FailedPreconditionError(
+          "a volume of the group was attached to another host, or began a live migration, before "
+          "the snapshot was taken: attach all of them to one host");
+    case pb::SNAPSHOT_GROUP_NOT_CUT:
+      return absl::FailedPreconditionError(
+          "the group's volumes are being written, and no client has cut them together: upgrade the "
+          "host's agent, and use the volumes through one process");
     case pb::SNAPSHOT_NOT_HELD:
       return make_error(StatusCode::kAborted,
                         "snapshot {} is degraded: repeat the request with a new idempotency key "

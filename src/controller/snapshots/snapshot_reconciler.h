@@ -3,7 +3,7 @@
 #include "controller/admin_server.h"
 #include "controller/nodes/config_manager.h"
 #include "controller/snapshots/clone_finisher.h"
-#include "controller/snapshots/segment_snapshot_reconciler.h"
+#include "controller/snapshots/snapshot_decider.h"
 
 namespace bulkhead {
 
@@ -22,6 +22,8 @@ class SnapshotReconciler {
   // For a committed ChangeSnapshot, or the create of a clone. Any other create completes at once.
   void wait_for_outcome(const AdminCallPointer& call, VolumeId id, const Completion& completion);
 
+  [[nodiscard]] const GroupIndex& get_groups() const { return decider_.get_groups(); }
+
  private:
   void schedule_reconciliation(VolumeId id);
   void reconcile_volume(VolumeId id);
@@ -32,9 +34,8 @@ class SnapshotReconciler {
   Runtime& runtime_;
   ZoneState& zone_;
   ConfigManager& configs_;
-  std::function<std::string()> draw_secret_;
   RevertRetrier reverts_;
-  SegmentSnapshotReconciler segmented_volumes_{runtime_, zone_, configs_, reverts_};
+  SnapshotDecider decider_;
   CloneFinisher clones_;
   absl::btree_set<VolumeId> scheduled_ids_;
   CallbackScope scope_;

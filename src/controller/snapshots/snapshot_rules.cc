@@ -3,7 +3,7 @@
 #include "common/names.h"
 #include "common/units.h"
 #include "controller/snapshots/revert_rules.h"
-#include "controller/snapshots/segment_snapshot_rules.h"
+#include "controller/snapshots/snapshot_operations.h"
 #include "controller/snapshots/snapshot_summary.h"
 #include "controller/volumes/segment_rules.h"
 #include "controller/volumes/volume_rules.h"
@@ -19,14 +19,6 @@ constexpr int kMaxListedSnapshotCount = 250;
 // Of snapshots times segments. It bounds what a call to a volume reads and rewrites.
 constexpr int kMaxCutCount = 16384;
 constexpr std::uint32_t kMaxCloneChainLength = 16;  // The stores' kMaxCloneDepth.
-
-void add_reported_snapshot(pb::VolumeRecord& record, const pb::HeldSnapshot& held,
-                           pb::SnapshotLabel label, absl::FunctionRef<std::string()> draw_secret) {
-  if (label.name().empty()) label.set_is_provisional(true);
-  if (label.secret().empty()) label.set_secret(draw_secret());
-  if (label.volume_size_bytes() == 0) label.set_volume_size_bytes(record.size_bytes());
-  add_snapshot_entry(record, held.snapshot_id(), held.cut_id(), std::move(label));
-}
 
 int get_snapshot_limit(const pb::VolumeRecord& record) {
   if (!record.has_layout()) return kMaxListedSnapshotCount;
@@ -55,11 +47,7 @@ Status apply_snapshot_create(pb::VolumeRecord& record, const std::string& name,
   label.set_name(name);
   label.set_secret(secret);
   record.mutable_snapshots()->clear_last_snapshot_refusal();
-  if (record.has_layout()) {
-    start_segmented_snapshot(record);
-  } else {
-    start_snapshot(record);
-  }
+  start_snapshot_attempt({&record, 1}, /*random=*/0);
   return {};
 }
 
@@ -83,32 +71,6 @@ Status apply_snapshot_delete(pb::VolumeRecord& record, const std::string& name) 
   catalog.mutable_entries()->erase(
       std::ranges::find(catalog.entries(), id, &pb::SnapshotPlan::Entry::snapshot_id));
   return {};
-}
-
-bool finish_snapshot_operations(pb::VolumeRecord& record, const SnapshotTable& table,
-                                absl::FunctionRef<std::string()> draw_secret) {
-  const auto [primary, mirror] = get_member_reports(table, record);
-  if (primary->member_epoch() != record.epoch() || mirror->member_epoch() != record.epoch())
-    return false;
-  const std::uint64_t id = get_pending_snapshot_id(record);
-  if (id == 0 || primary->progress().last_snapshot_id() < id ||
-      mirror->progress().last_snapshot_id() < id)
-    return false;
-  const pb::HeldSnapshot& held = get_held_snapshot(*primary, id);
-  const bool is_created =
-      held.cut_id() != 0 && held.cut_id() == get_held_snapshot(*mirror, id).cut_id();
-  const auto refusal = std::max(primary->snapshot_refusal(), mirror->snapshot_refusal());
-  // A cutover has come between. The caller still waits, so a later cut is as good.
-  if (!is_created && refusal == pb::SNAPSHOT_NOT_REFUSED) {
-    start_snapshot(record);
-    return true;
-  }
-  pb::SnapshotLabel label = record.snapshots().pending_label();
-  record.mutable_snapshots()->clear_pending_label();
-  record.mutable_snapshots()->set_last_snapshot_refusal(refusal);
-  remove_operation(record, pb::VolumeOperation::kSnapshot);
-  if (is_created) add_reported_snapshot(record, held, std::move(label), draw_secret);
-  return true;
 }
 
 // Null if there is none. The lists are in the order of their ids, except after a loss of etcd.
@@ -231,6 +193,10 @@ std::uint64_t get_pending_snapshot_id(const pb::VolumeRecord& record) {
   return operation != nullptr ? operation->snapshot().snapshot_id() : 0;
 }
 
+void mark_catalog_changed(pb::VolumeRecord& volume) {
+  if (volume.has_layout()) volume.mutable_snapshots()->set_volume_version(volume.version() + 1);
+}
+
 bool is_snapshot_live(const pb::VolumeRecord& record, std::uint64_t id) {
   return id == get_pending_snapshot_id(record) ||
          std::ranges::count(record.snapshots().entries(), id,
@@ -295,26 +261,48 @@ const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record,
   return nullptr;
 }
 
+const pb::SnapshotLabel* find_group_label(const pb::VolumeRecord& record, std::uint64_t group_id) {
+  const pb::SnapshotCatalog& catalog = record.snapshots();
+  if (catalog.pending_label().group_id() == group_id) return &catalog.pending_label();
+  for (const pb::SnapshotPlan::Entry& entry : catalog.entries()) {
+    if (entry.label().group_id() == group_id) return &entry.label();
+  }
+  return nullptr;
+}
+
 Status make_missing_snapshot_error(const pb::VolumeRecord& record, const std::string& name) {
   if (record.snapshots().pending_label().name() == name) return make_pending_snapshot_error(name);
   return make_error(StatusCode::kNotFound, "volume {} has no snapshot {}", record.name(), name);
 }
 
 void cancel_snapshot(pb::VolumeRecord& record) {
-  if (record.has_snapshots()) record.mutable_snapshots()->clear_pending_label();
+  if (record.has_snapshots()) {
+    record.mutable_snapshots()->clear_pending_label();
+    record.mutable_snapshots()->clear_pending_group();
+  }
   remove_operation(record, pb::VolumeOperation::kSnapshot);
 }
 
 Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerRequest& request,
                              const std::string& new_secret) {
-  const pb::ChangeSnapshot& change = request.change_snapshot();
+  pb::ChangeSnapshot change = request.change_snapshot();
+  if (change.group_id() != 0 && change.action() != pb::ChangeSnapshot::CREATE) {
+    const pb::SnapshotLabel* label = find_group_label(record, change.group_id());
+    if (change.action() == pb::ChangeSnapshot::DELETE) {
+      record.mutable_snapshots()->set_deleted_group_id(change.group_id());
+      if (label == nullptr) return {};
+      change.set_name(label->name());
+    } else if (label == nullptr || label->name() != change.name()) {
+      return make_missing_snapshot_error(record, change.name());
+    }
+  }
   BULKHEAD_RETURN_IF_ERROR(check_name("snapshot name", change.name()));
   // A revert may wait for the space that another snapshot holds.
   if (change.action() != pb::ChangeSnapshot::DELETE ||
       (change.name() == get_revert_snapshot_name(record) && !is_revert_refused(record))) {
     BULKHEAD_RETURN_IF_ERROR(check_no_revert(record));
   }
-  if (record.has_layout()) record.mutable_snapshots()->set_volume_version(record.version() + 1);
+  mark_catalog_changed(record);
   switch (change.action()) {
     case pb::ChangeSnapshot::CREATE:
       return apply_snapshot_create(record, change.name(), new_secret);
@@ -325,28 +313,6 @@ Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerReque
     default:
       return absl::UnimplementedError("the controller does not know the snapshot action");
   }
-}
-
-bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table,
-                            absl::FunctionRef<std::string()> draw_secret) {
-  bool is_changed = finish_snapshot_operations(record, table, draw_secret);
-  for (const auto& [node_id, report] : table.get_reports(VolumeId(record.volume_id()))) {
-    for (const pb::HeldSnapshot& held : report.snapshots()) {
-      const auto& entries = record.snapshots().entries();
-      const auto entry =
-          std::ranges::find(entries, held.snapshot_id(), &pb::SnapshotPlan::Entry::snapshot_id);
-      if (entry != entries.end() && entry->label().is_provisional() &&
-          !held.label().name().empty() && !held.label().is_provisional()) {
-        record.mutable_snapshots()->mutable_entries()->erase(entry);
-      } else if (is_snapshot_id_known(record.snapshots(), held.snapshot_id()) ||
-                 is_snapshot_live(record, held.snapshot_id())) {
-        continue;
-      }
-      add_reported_snapshot(record, held, held.label(), draw_secret);
-      is_changed = true;
-    }
-  }
-  return update_unreported_snapshots(record, table) || is_changed;
 }
 
 pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,
@@ -375,20 +341,27 @@ pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,
   return plan;
 }
 
-pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record,
-                                WallTime now) {
-  pb::SnapshotList list;
-  const auto& entries = record.snapshots().entries();
-  const std::vector<std::uint32_t> copy_counts = count_copies_of_entries(
-      zone, record, {entries.data(), entries.data() + entries.size()}, /*includes_damaged=*/false);
+pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record, WallTime now,
+                                std::uint64_t group_id) {
+  const auto is_selected = [group_id](const pb::SnapshotLabel& label) {
+    return group_id == 0 || label.group_id() == group_id;
+  };
+  std::vector<const pb::SnapshotPlan::Entry*> entries;
   for (const pb::SnapshotPlan::Entry& entry : record.snapshots().entries()) {
+    if (is_selected(entry.label())) entries.push_back(&entry);
+  }
+  const std::vector<std::uint32_t> copy_counts =
+      count_copies_of_entries(zone, record, entries, /*includes_damaged=*/false);
+  pb::SnapshotList list;
+  for (const pb::SnapshotPlan::Entry* entry : entries) {
     pb::SnapshotList::Snapshot& snapshot = *list.add_snapshots();
-    snapshot.set_snapshot_id(entry.snapshot_id());
-    snapshot.set_cut_id(entry.cut_id());
-    *snapshot.mutable_label() = entry.label();
+    snapshot.set_snapshot_id(entry->snapshot_id());
+    snapshot.set_cut_id(entry->cut_id());
+    *snapshot.mutable_label() = entry->label();
     snapshot.set_copy_count(copy_counts[list.snapshots_size() - 1]);
   }
-  if (const std::uint64_t id = get_pending_snapshot_id(record); id != 0) {
+  if (const std::uint64_t id = get_pending_snapshot_id(record);
+      id != 0 && is_selected(record.snapshots().pending_label())) {
     pb::SnapshotList::Snapshot& snapshot = *list.add_snapshots();
     snapshot.set_snapshot_id(id);
     *snapshot.mutable_label() = record.snapshots().pending_label();

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "common/status.h"
 #include "controller/state/zone_state.h"
 #include "protocol/admin.pb.h"
@@ -13,6 +11,8 @@ namespace bulkhead {
 const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record,
                                              const std::string& name);
 const pb::SnapshotPlan::Entry* find_snapshot(const pb::VolumeRecord& record, std::uint64_t id);
+// Of the pending or created snapshot of this group. Null if there is none.
+const pb::SnapshotLabel* find_group_label(const pb::VolumeRecord& record, std::uint64_t group_id);
 Status make_missing_snapshot_error(const pb::VolumeRecord& record, const std::string& name);
 // 0 if there is none.
 std::uint64_t get_pending_snapshot_id(const pb::VolumeRecord& record);
@@ -30,6 +30,8 @@ std::uint32_t count_snapshot_copies(const ZoneState& zone, const pb::VolumeRecor
                                     const pb::SnapshotPlan::Entry& entry,
                                     bool includes_damaged = false);
 
+// Makes the segments take the catalog of `volume` once that is committed.
+void mark_catalog_changed(pb::VolumeRecord& volume);
 pb::VolumeOperation::Snapshot& start_snapshot(pb::VolumeRecord& record);
 // For a snapshot whose own name is unknown or taken, after a loss of etcd.
 std::string format_recovered_name(std::uint64_t snapshot_id);
@@ -40,15 +42,12 @@ void cancel_snapshot(pb::VolumeRecord& record);
 
 Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerRequest& request,
                              const std::string& new_secret);
-// Ends the pending snapshot once both members report its outcome, and lists the snapshots that etcd
-// has lost. Returns whether `record` has changed.
-bool apply_snapshot_reports(pb::VolumeRecord& record, const SnapshotTable& table,
-                            absl::FunctionRef<std::string()> draw_secret);
 
 pb::SnapshotPlan plan_snapshots(const pb::VolumeRecord& record, NodeId node_id,
                                 const pb::SnapshotReport& report);
-pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record,
-                                WallTime now);
+// Only the snapshot of `group_id`, unless that is 0.
+pb::SnapshotList list_snapshots(const ZoneState& zone, const pb::VolumeRecord& record, WallTime now,
+                                std::uint64_t group_id = 0);
 // Only the pair's id, epoch and members.
 pb::VolumeConfig describe_members(const ZoneState& zone, const pb::VolumeRecord& pair);
 // Tells a snapshot's reader the members, and nothing else of the volume.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "controller/nodes/awaited_servers.h"
+#include "controller/snapshots/group_rules.h"
 #include "controller/status/zone_views.h"
 
 namespace bulkhead {
@@ -52,6 +53,10 @@ void collect_controller_metrics(const Controller& controller, MetricSet& metrics
   metrics.add_counter("controller_cutovers_total", "Changes of a volume's members, in this term.",
                       counters.cutover_count);
   collect_zone_metrics(describe_zone(term.get_zone()), metrics);
+  metrics.add_gauge("zone_longest_group_snapshot_wait_seconds",
+                    "The age of the oldest attempt at a pending group snapshot.",
+                    to_seconds(find_longest_group_wait(term.get_zone().volumes,
+                                                       std::chrono::system_clock::now())));
   std::map<std::string, std::uint64_t> awaiting_counts = count_awaiting_pairs(term.get_zone());
   if (awaiting_counts.empty()) awaiting_counts[""] = 0;  // So that the metric always exists.
   for (const auto& [name, count] : awaiting_counts) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/injected_bug.h"
-#include "controller/snapshots/segment_snapshot_rules.h"
+#include "controller/snapshots/snapshot_operations.h"
 #include "controller/volumes/volume_rules.h"
 #include "protocol/volume_operation.h"
 

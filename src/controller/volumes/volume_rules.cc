@@ -7,7 +7,7 @@
 #include "common/types.h"
 #include "common/units.h"
 #include "controller/snapshots/revert_rules.h"
-#include "controller/snapshots/segment_snapshot_rules.h"
+#include "controller/snapshots/snapshot_operations.h"
 #include "controller/snapshots/snapshot_rules.h"
 #include "controller/state/fingerprint.h"
 #include "controller/volumes/description_limit.h"

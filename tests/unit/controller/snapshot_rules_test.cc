@@ -2,7 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "controller/snapshots/revert_rules.h"
+#include "controller/snapshots/snapshot_operations.h"
+#include "controller/snapshots/snapshot_recovery.h"
 #include "controller/volumes/volume_rules.h"
 
 namespace bulkhead {
@@ -39,9 +40,11 @@ class SnapshotRulesTest : public testing::Test {
     pb::Heartbeat heartbeat;
     *heartbeat.add_snapshot_reports() = report_;
     table_.apply_heartbeat(NodeId(node_id), heartbeat, /*is_first=*/false);
-    if (const auto refusal = find_revert_refusal(record_, table_))
-      return apply_revert_outcome(record_, {.refusal = *refusal}, RefusalPolicy::kFail);
-    return apply_snapshot_reports(record_, table_, [] { return std::string("drawn"); });
+    const VolumeTable volumes;
+    apply_pair_reports(record_, table_);
+    return recover_snapshots(record_, volumes, table_, [] { return std::string("drawn"); }) ||
+           decide_revert(record_, volumes, [](auto) { return RefusalPolicy::kFail; }) ||
+           decide_snapshot({&record_, 1}, volumes, /*is_client_overdue=*/false, /*random=*/0);
   }
 
   pb::VolumeRecord record_;
@@ -75,6 +78,23 @@ TEST_F(SnapshotRulesTest, CutThatANewMemberLacksIsRepeatedAndDeleted) {
   ASSERT_TRUE(send_report(1));
   EXPECT_EQ(record_.operations(0).snapshot().snapshot_id(), 12);
   EXPECT_EQ(plan_snapshots(record_, NodeId(1), report_).deleted_snapshot_ids_size(), 1);
+}
+
+// Its label has no size, and its members state no evidence.
+TEST_F(SnapshotRulesTest, PendingSnapshotOfTheLastReleaseCompletes) {
+  record_.set_size_bytes(kMiB);
+  record_.add_operations()->mutable_snapshot()->set_snapshot_id(10);
+  record_.mutable_snapshots()->set_first_known_id(10);
+  record_.mutable_snapshots()->mutable_pending_label()->set_name("daily");
+  add_cut(10);
+  ASSERT_TRUE(send_report(1));
+  ASSERT_EQ(get_pending_snapshot_id(record_), 11);
+  add_cut(11);
+  send_report(1);
+  ASSERT_TRUE(send_report(2));
+  ASSERT_EQ(record_.snapshots().entries_size(), 1);
+  EXPECT_EQ(find_snapshot(record_, "daily")->cut_id(), 111);
+  EXPECT_EQ(find_snapshot(record_, "daily")->label().volume_size_bytes(), kMiB);
 }
 
 TEST_F(SnapshotRulesTest, SnapshotThatEtcdHasLostIsListedAgainUntilItIsDeleted) {
