@@ -19,6 +19,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Zone {{ $labels.zone }} has snapshots that no running member holds intact.
+      - alert: BulkheadSchedulesLate
+        expr: sum by (zone) (bulkhead_zone_schedules{state=~"late|failing"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: In zone {{ $labels.zone }}, {{ $value }} schedules of snapshots or backups are late or failing.
       - alert: BulkheadGroupSnapshotPending
         expr: max by (zone) (bulkhead_zone_longest_group_snapshot_wait_seconds) > 600
         labels: {severity: ticket}

@@ -123,6 +123,18 @@ tests:
         eval_time: 6m
         exp_samples: [{labels: '{alertname="BulkheadSnapshotsUnavailable",zone="a"}', value: 1}]
 
+  - name: schedules
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_zone_schedules{zone="a",state="failing"}', values: 1x20 0x20}
+      - {series: 'bulkhead_zone_schedules{zone="a",state="late"}', values: 0x20 1x20}
+      - {series: 'bulkhead_zone_schedules{zone="b",state="failing"}', values: 0x15 1x25}
+      - {series: 'bulkhead_zone_schedules{zone="b",state="current"}', values: 9x40}
+    promql_expr_test:
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{labels: '{alertname="BulkheadSchedulesLate",zone="a"}', value: 1}]
+
   - name: group snapshots
     interval: 1m
     input_series:

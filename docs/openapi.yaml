@@ -547,6 +547,72 @@ paths:
   /v1/zones/{zone}/volumes/{name}/snapshots/{snapshot}/attach:
     parameters: [*timeout, *zone, *name, *snapshot]
     post: {<<: *attach_snapshot, operationId: attach_snapshot_by_name}
+  /v1/zones/{zone}/schedules:
+    parameters: [*timeout, *zone]
+    get:
+      operationId: list_schedules
+      summary: List a zone's schedules. An operator who names no tenant gets those of all tenants.
+      parameters: [*tenant, {name: page_token, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: A page
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [schedules, next_page_token]
+                properties:
+                  schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
+                  next_page_token: {type: [string, "null"]}
+        default: *error
+    post:
+      operationId: create_schedule
+      summary: Take snapshots, and optionally backups, of the tenant's volumes that have a label
+      parameters: [*idempotency_key, *tenant]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, labels, interval_seconds, keep_count]
+              properties:
+                name: {$ref: "#/components/schemas/Name", maxLength: 46}
+                labels: {$ref: "#/components/schemas/Labels", minProperties: 1, maxProperties: 1}
+                interval_seconds: &interval_seconds {type: integer, minimum: 1, maximum: 31622400}
+                keep_count: &keep_count {type: integer, minimum: 1, maximum: 100}
+                group: {type: boolean, default: false, description: Cut all of the volumes at one moment}
+                backup_store: {type: string, description: The name of a store of the region}
+      responses:
+        "201": &schedule
+          description: The schedule
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: *error
+  /v1/zones/{zone}/schedules/{schedule}:
+    parameters: [*timeout, *zone, *tenant, {name: schedule, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: get_schedule
+      summary: Show a schedule and its state
+      responses: {"200": *schedule, default: *error}
+    patch:
+      operationId: update_schedule
+      summary: Change a schedule's interval or retention. It takes the quota of the tenant's token.
+      parameters: [*idempotency_key, &schedule_revision {name: revision, in: query, description: The call fails with 409 unless the schedule has it, schema: {type: string}}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties: {interval_seconds: *interval_seconds, keep_count: *keep_count}
+      responses: {"200": *schedule, default: *error}
+    delete:
+      operationId: delete_schedule
+      summary: Delete a schedule. Its snapshots and backups stay.
+      parameters: [*schedule_revision]
+      responses: {"200": *schedule, default: *error}
   /v1/zones/{zone}/snapshot-groups:
     parameters: [*timeout, *zone]
     get:
@@ -1410,6 +1476,26 @@ components:
         created_at: {type: string, format: date-time, description: "The present time while it is unknown, as for a pending snapshot"}
         group_id: {type: string, description: Only for a part of a group snapshot}
         group_volume_count: {type: integer, description: "With `group_id`: the volumes that the group was taken of"}
+    Schedule:
+      type: object
+      additionalProperties: false
+      required: [name, zone, tenant, revision, labels, interval_seconds, keep_count, group, backup_store, created_at, state, volume_count, last_snapshot_at, last_backup_at, error]
+      properties:
+        name: {type: string}
+        zone: {type: string}
+        tenant: {type: string}
+        revision: {type: string}
+        labels: {$ref: "#/components/schemas/Labels"}
+        interval_seconds: *interval_seconds
+        keep_count: *keep_count
+        group: {type: boolean}
+        backup_store: {type: [string, "null"]}
+        created_at: {type: string, format: date-time}
+        state: {enum: [unknown, current, failing, late]}
+        volume_count: {$ref: "#/components/schemas/Count"}
+        last_snapshot_at: {type: [string, "null"], description: Of the volume whose newest snapshot is oldest}
+        last_backup_at: {type: [string, "null"], description: Likewise the time of the newest snapshot that is known to be backed up}
+        error: {type: [string, "null"], description: Why the last attempt for one of the volumes has failed}
     SnapshotGroup:
       type: object
       additionalProperties: false

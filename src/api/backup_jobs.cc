@@ -18,9 +18,12 @@ bool is_job_visible(const BackupJob& job, const TokenClaims& claims) {
                                                           job.call.claims.tenant == claims.tenant));
 }
 
-// Without the field that the API adds.
+bool is_scheduled(const BackupCall& call) { return !call.request.schedule_id().empty(); }
+
+// Without the fields that may differ between repetitions.
 std::string serialize_parameters(pb::BackupRequest request) {
   request.clear_content_id();
+  request.clear_keep_count();
   return request.SerializeAsString();
 }
 
@@ -48,6 +51,12 @@ std::vector<std::string> BackupJobs::list_store_names() const {
   return names;
 }
 
+Status BackupJobs::check_store_name(const std::string& name) const {
+  if (options_.stores.contains(name)) return {};
+  return make_error(StatusCode::kNotFound, "backup store '{}' does not exist; the stores are [{}]",
+                    name, fmt::join(list_store_names(), ", "));
+}
+
 const BackupJob* BackupJobs::find_repeated_job(const BackupCall& call) const {
   if (call.idempotency_key.empty()) return nullptr;
   for (const auto& [id, job] : jobs_) {
@@ -69,6 +78,15 @@ Result<const BackupJob*> BackupJobs::start_job(BackupCall call) {
       return &job;
   }
   return add_job(std::move(call));
+}
+
+Result<std::string> BackupJobs::start_scheduled_job(
+    BackupCall call, absl::AnyInvocable<void(Result<std::string>)> on_ended) {
+  // Every job for a snapshot then finds the same backup, also after the retention has changed.
+  call.idempotency_key = call.request.schedule_id();
+  BULKHEAD_ASSIGN_OR_RETURN(job, add_job(std::move(call)));
+  job->on_ended = std::move(on_ended);
+  return job->id;
 }
 
 void BackupJobs::end_job_of_ended_token(
@@ -101,8 +119,8 @@ Status BackupJobs::start_listing(BackupCall call, Time deadline,
     end_job(id, absl::UnavailableError(
                     "the store was not listed in time; `volume_id` or `tenant` narrows a listing"));
   });
-  job->on_listed = [timer = std::move(timer), on_listed = std::move(on_listed)](
-                       Result<std::string> result) mutable { on_listed(std::move(result)); };
+  job->on_ended = [timer = std::move(timer), on_listed = std::move(on_listed)](
+                      Result<std::string> result) mutable { on_listed(std::move(result)); };
   return {};
 }
 
@@ -127,13 +145,14 @@ void BackupJobs::end_job(const std::string& id, Result<std::string> result) {
   const auto entry = jobs_.find(id);
   if (entry == jobs_.end() || entry->second.worker == nullptr) return;
   if (is_listing(entry->second.call))
-    return jobs_.extract(entry).mapped().on_listed(std::move(result));
+    return jobs_.extract(entry).mapped().on_ended(std::move(result));
   record_result(entry->second, std::move(result));
 }
 
 void BackupJobs::record_result(BackupJob& job, Result<std::string> result) {
   spdlog::info("backup {} of tenant {} has ended: {:?}", job.id, job.call.claims.tenant,
                result.status().ToString());
+  if (job.on_ended) std::exchange(job.on_ended, nullptr)(result);
   job.result = std::move(result);
   ended_ids_by_tenant_[job.call.claims.tenant].push_back(job.id);
   job.worker.reset();
@@ -148,12 +167,13 @@ void BackupJobs::record_result(BackupJob& job, Result<std::string> result) {
 }
 
 Status BackupJobs::check_capacity(const BackupCall& call) const {
+  if (is_scheduled(call)) return {};
   std::size_t total_count = 0;
   std::size_t tenant_count = 0;
   for (const auto& [id, job] : jobs_) {
     // The jobs of a zone wait for as long as its volumes do, so zones share no limit.
     if (job.worker == nullptr || is_listing(job.call) != is_listing(call) ||
-        job.call.zone != call.zone)
+        job.call.zone != call.zone || is_scheduled(job.call))
       continue;
     ++total_count;
     if (job.call.claims.tenant == call.claims.tenant) ++tenant_count;
@@ -173,12 +193,8 @@ Status BackupJobs::check_capacity(const BackupCall& call) const {
 }
 
 Result<BackupJob*> BackupJobs::add_job(BackupCall call) {
+  BULKHEAD_RETURN_IF_ERROR(check_store_name(call.store_name));
   const auto store = options_.stores.find(call.store_name);
-  if (store == options_.stores.end()) {
-    return make_error(StatusCode::kNotFound,
-                      "backup store '{}' does not exist; the stores are [{}]", call.store_name,
-                      fmt::join(list_store_names(), ", "));
-  }
   BULKHEAD_RETURN_IF_ERROR(check_capacity(call));
   pb::BackupWorkerInput input;
   *input.mutable_request() = call.request;

@@ -51,10 +51,10 @@ struct BackupJob {
   std::string id;
   BackupCall call;
   WallTime started_at;
-  std::string progress;                  // JSON, or empty.
-  Result<std::string> result = "null";   // JSON.
-  std::unique_ptr<BackupWorker> worker;  // Null once the job has ended.
-  absl::AnyInvocable<void(Result<std::string>)> on_listed;
+  std::string progress;                                    // JSON, or empty.
+  Result<std::string> result = "null";                     // JSON.
+  std::unique_ptr<BackupWorker> worker;                    // Null once the job has ended.
+  absl::AnyInvocable<void(Result<std::string>)> on_ended;  // Of a listing, or a schedule's job.
 };
 
 // The backup jobs of one API instance. They are only in memory, because the store and the volume
@@ -67,10 +67,15 @@ class BackupJobs {
       : runtime_(runtime), options_(std::move(options)) {}
 
   [[nodiscard]] std::vector<std::string> list_store_names() const;
+  [[nodiscard]] Status check_store_name(const std::string& name) const;
+  [[nodiscard]] std::size_t get_max_job_count() const { return options_.max_job_count; }
   // The job of an equal call with the same idempotency key, whichever snapshot it found, or null.
   [[nodiscard]] const BackupJob* find_repeated_job(const BackupCall& call) const;
   // Returns the job of an equal call instead, if that is running or has the same idempotency key.
   Result<const BackupJob*> start_job(BackupCall call);
+  // Returns the job's id. It counts against no limit, because the controller bounds the claims.
+  Result<std::string> start_scheduled_job(BackupCall call,
+                                          absl::AnyInvocable<void(Result<std::string>)> on_ended);
   // Ends the running job of an equal call if `is_token_ended` holds for its claims, and releases
   // its idempotency key, so that `call` resumes the work with its own token.
   void end_job_of_ended_token(const BackupCall& call,

@@ -44,6 +44,7 @@ void add_deletion_routes(Router& router);
 void add_listing_routes(Router& router);
 void add_snapshot_routes(Router& router);
 void add_snapshot_group_routes(Router& router);
+void add_schedule_routes(Router& router);
 void add_backup_routes(Router& router);
 void add_event_routes(Router& router);
 void add_zone_routes(Router& router);

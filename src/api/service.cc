@@ -89,11 +89,16 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
   context_.revocations = std::make_unique<RevocationList>(runtime, context_.zones);
   context_.backup_jobs = std::make_unique<BackupJobs>(runtime, std::move(options.backups));
   context_.key_service = std::move(options.key_service);
+  if (!context_.backup_jobs->list_store_names().empty()) {
+    for (auto& [name, zone] : context_.zones)
+      backup_claimers_.emplace_back(runtime, zone, *context_.backup_jobs, context_.keys);
+  }
   add_volume_routes(router_);
   add_deletion_routes(router_);
   add_listing_routes(router_);
   add_snapshot_routes(router_);
   add_snapshot_group_routes(router_);
+  add_schedule_routes(router_);
   add_backup_routes(router_);
   add_event_routes(router_);
   add_zone_routes(router_);

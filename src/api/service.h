@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <list>
 #include <map>
 #include <string>
 #include <vector>
 
+#include "api/backup_claimer.h"
 #include "api/call.h"
 #include "api/rejection_pacer.h"
 #include "api/router.h"
@@ -48,6 +50,7 @@ class ApiService {
   void audit_call(const RoutedCall& call, int http_status);
 
   ApiContext context_;
+  std::list<BackupClaimer> backup_claimers_;
   Router router_;
   RejectionPacer pacer_;
   std::map<int, std::uint64_t> response_counts_;

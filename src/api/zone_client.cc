@@ -48,6 +48,7 @@ void ZoneClient::call_controller(pb::ControllerRequest request, const CallTicket
     lane = &allocation_lane_;
   } else if (request.has_list_volumes() || request.has_list_nodes() || request.has_list_events() ||
              request.has_list_top_volumes() || request.has_list_usage() ||
+             request.schedule().action() == pb::ScheduleRequest::LIST ||
              request.snapshot_group().action() == pb::SnapshotGroupRequest::LIST) {
     lane = &listing_lane_;
   }

@@ -127,6 +127,7 @@ Result<CreateResult> BackupClient::back_up_snapshot(ObjectStore& store,
   }
   BULKHEAD_ASSIGN_OR_RETURN(device,
                             open_attached_device(attachment.dump(), credentials_, sealing_key_));
+  source.set_schedule_id(schedule_id_);
   CreateOptions options{
       .tenant = get_text_field(volume, "tenant"), .source = source, .request_id = request_id_};
   if (!is_full) options.list_snapshots = [&] { return fetch_snapshot_contents(api_, target); };

@@ -33,11 +33,12 @@ class BackupClient {
   // `credentials` are those of an agent. A create or restore has no second effect if an earlier one
   // had the same `request_id`, unless that is empty.
   BackupClient(ApiClient& api, TlsFiles credentials, TransferOptions transfer = {},
-               std::string request_id = "")
+               std::string request_id = "", std::string schedule_id = "")
       : api_(api),
         credentials_(std::move(credentials)),
         transfer_(std::move(transfer)),
-        request_id_(std::move(request_id)) {}
+        request_id_(std::move(request_id)),
+        schedule_id_(std::move(schedule_id)) {}
 
   // With `is_full`, the backup shares no data with an earlier one. With `expected_content_id`, it
   // fails if the name belongs to another snapshot.
@@ -70,7 +71,8 @@ class BackupClient {
   TlsFiles credentials_;
   TransferOptions transfer_;
   std::string request_id_;
-  SealingKey sealing_key_;  // For the restore of plaintext into an encrypted volume.
+  std::string schedule_id_;  // See BackupSource.
+  SealingKey sealing_key_;   // For the restore of plaintext into an encrypted volume.
 };
 
 }  // namespace bulkhead::backup

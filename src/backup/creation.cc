@@ -101,6 +101,7 @@ class BackupWriter {
       return is_of_same_volume(backup, Stage::kPlanned) &&
              backup.manifest->source().snapshot_id() == options_.source.snapshot_id() &&
              backup.manifest->source().content_id() == options_.source.content_id() &&
+             backup.manifest->source().schedule_id() == options_.source.schedule_id() &&
              (options_.list_snapshots || backup.manifest->base().empty());
     });
     return found != backups.end() ? &*found : nullptr;

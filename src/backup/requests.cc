@@ -3,6 +3,7 @@
 #include "backup/backup_client.h"
 #include "backup/deletion.h"
 #include "backup/restoration.h"
+#include "backup/retention.h"
 #include "common/check.h"
 #include "common/names.h"
 #include "common/units.h"
@@ -92,7 +93,8 @@ class RequestRunner {
  private:
   [[nodiscard]] BackupClient make_client() const {
     BULKHEAD_CHECK(context_.api != nullptr);
-    return {*context_.api, context_.agent_credentials, transfer_, request_.request_id()};
+    return {*context_.api, context_.agent_credentials, transfer_, request_.request_id(),
+            request_.schedule_id()};
   }
 
   // Returns an array with one result for each volume or backup.
@@ -131,18 +133,25 @@ class RequestRunner {
     return std::move(backups);
   }
 
-  Result<json> back_up_snapshots() {
-    if (!request_.is_group()) {
-      BULKHEAD_ASSIGN_OR_RETURN(created, make_client().back_up_snapshot(
-                                             store_, request_.volume_id(), request_.snapshot_name(),
-                                             request_.is_full(), request_.content_id()));
-      return json::array({render_created_backup(created)});
+  Result<std::vector<CreateResult>> create_backups() {
+    if (request_.is_group()) {
+      return make_client().back_up_group(store_, request_.volume_id(), request_.snapshot_name(),
+                                         request_.is_full(), request_.content_id());
     }
-    BULKHEAD_ASSIGN_OR_RETURN(
-        group, make_client().back_up_group(store_, request_.volume_id(), request_.snapshot_name(),
+    BULKHEAD_ASSIGN_OR_RETURN(created, make_client().back_up_snapshot(
+                                           store_, request_.volume_id(), request_.snapshot_name(),
                                            request_.is_full(), request_.content_id()));
+    return std::vector{std::move(created)};
+  }
+
+  Result<json> back_up_snapshots() {
+    BULKHEAD_ASSIGN_OR_RETURN(backups, create_backups());
+    if (!request_.schedule_id().empty()) {
+      BULKHEAD_RETURN_IF_ERROR(
+          delete_expired_backups(backups, request_.keep_count(), transfer_.thread_count));
+    }
     json results = json::array();
-    for (const CreateResult& created : group) results.push_back(render_created_backup(created));
+    for (const CreateResult& created : backups) results.push_back(render_created_backup(created));
     return results;
   }
 

@@ -11,6 +11,7 @@ CommandList list_volume_commands();
 CommandList list_activity_commands();
 CommandList list_snapshot_commands();
 CommandList list_snapshot_group_commands();
+CommandList list_schedule_commands();
 CommandList list_backup_commands();
 CommandList list_backup_job_commands();
 CommandList list_lifecycle_commands();

@@ -16,7 +16,7 @@ bool needs_operator(const pb::ControllerRequest& request) {
          request.has_list_nodes() || request.has_remove_server() ||
          request.has_list_kept_copies() || request.has_promote_copy() ||
          request.has_discard_copy() || request.has_set_default_layout() || request.has_witness() ||
-         request.has_set_zone_encryption();
+         request.has_set_zone_encryption() || request.has_poll_backups();
 }
 
 Status check_request(const pb::ControllerRequest& request, std::size_t size, Role role) {
@@ -40,7 +40,8 @@ bool is_order_independent(const pb::ControllerRequest& request) {
          request.has_list_kept_copies() || request.has_list_events() ||
          request.has_list_top_volumes() || request.has_list_usage() ||
          request.has_list_deleted_volumes() || request.has_sync_revocations() ||
-         request.has_get_zone_encryption() ||
+         request.has_get_zone_encryption() || request.has_poll_backups() ||
+         (request.has_schedule() && request.schedule().action() <= pb::ScheduleRequest::LIST) ||
          (request.has_snapshot_group() &&
           request.snapshot_group().action() <= pb::SnapshotGroupRequest::LIST);
 }

@@ -28,6 +28,7 @@ class AdminService {
   // Completes a decision about a rebuild. Servers store a detach while it is pending, so a rebuilt
   // record names the fenced host again until the members have confirmed the fence once more.
   void reply_after_fences(const AdminCallPointer& call);
+  void reply_after_confirmation(const AdminCallPointer& call, Result<pb::ControllerReply> reply);
 
  private:
   // What a tenant's unfinished creates and resizes will add.
@@ -99,7 +100,6 @@ class AdminService {
   void remove_reservation(const std::string& tenant, Reservation reservation);
   [[nodiscard]] pb::ControllerReply make_volume_reply(const pb::ControllerRequest& request,
                                                       const pb::VolumeRecord& record) const;
-  void reply_after_confirmation(const AdminCallPointer& call, Result<pb::ControllerReply> reply);
   static Duration get_wait_timeout(const AdminCall& call);
   VolumeId draw_volume_id(bool is_segmented);
   std::string draw_secret();

@@ -44,6 +44,8 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
 void LeaderTerm::handle_call(const AdminCallPointer& call) {
   if (zone_.needs_rebuild) return call->send_reply(make_rebuilding_error());
   if (call->get_request().has_witness()) return witnesses_->handle_call(call);
+  if (call->get_request().has_schedule() || call->get_request().has_poll_backups())
+    return schedules_->handle_call(call);
   call->get_request().has_control_rebuild() ? control_rebuild(call) : admin_->handle_call(call);
 }
 
@@ -119,6 +121,7 @@ void LeaderTerm::start_services() {
   feature_level_raiser_.emplace(runtime_, etcd_, zone_, placement_.addresses.size(),
                                 [this] { nodes_->announce_feature_level(); });
   witnesses_.emplace(runtime_, election_, zone_, *nodes_);
+  schedules_.emplace(runtime_, etcd_, zone_, *admin_);
   zone_.events.start_loading();
   nodes_->start();
 }

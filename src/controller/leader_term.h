@@ -6,6 +6,7 @@
 #include "controller/nodes/feature_level_raiser.h"
 #include "controller/nodes/witness_releaser.h"
 #include "controller/rebuild/zone_rebuilder.h"
+#include "controller/schedules/schedule_service.h"
 #include "controller/state/zone_loader.h"
 
 namespace bulkhead {
@@ -29,6 +30,9 @@ class LeaderTerm {
   [[nodiscard]] NoticeList& get_notices() { return zone_.notices; }
   [[nodiscard]] ConfigManager::Counters get_counters() const {
     return configs_ ? configs_->get_counters() : ConfigManager::Counters();
+  }
+  [[nodiscard]] std::size_t count_schedules(pb::ScheduleStatus::State state) const {
+    return schedules_ ? schedules_->count_schedules(state) : 0;
   }
 
  private:
@@ -57,6 +61,7 @@ class LeaderTerm {
   std::optional<AdminService> admin_;
   std::optional<FeatureLevelRaiser> feature_level_raiser_;
   std::optional<WitnessReleaser> witnesses_;
+  std::optional<ScheduleService> schedules_;
   Timer timer_;
 };
 

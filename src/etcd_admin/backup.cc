@@ -20,8 +20,9 @@ std::string make_header(FeatureLevel level, std::string_view body) {
 // Nodes come after volumes, so that the backup has the members of all its volumes.
 std::vector<std::string> list_backup_prefixes() {
   std::vector<std::string> prefixes = list_volume_partitions();
-  prefixes.insert(prefixes.end(), {kNodePrefix, kRevocationPrefix, kPlacementPrefix,
-                                   kZoneIdentityKey, kDefaultLayoutKey, kEncryptionKey});
+  prefixes.insert(prefixes.end(),
+                  {kNodePrefix, kRevocationPrefix, kSchedulePrefix, kPlacementPrefix,
+                   kZoneIdentityKey, kDefaultLayoutKey, kEncryptionKey});
   return prefixes;
 }
 

@@ -1,72 +1,21 @@
 """Group snapshots through the command line and the API."""
 
-import contextlib
 import itertools
-import struct
-import threading
-from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from harness import KIB, MIB, Cluster, connect_nbd, read_range, wait_until, write_range
+from harness import MIB, Cluster, connect_nbd, wait_until, write_range
 from harness.api import Api
+from harness.counters import (PERSISTENT, check_counters, encode_counter, open_writer,
+                              read_counter, write_counters)
 from harness.etcd_loss import accept_rebuild, lose_etcd, restore_etcd
 from harness.metrics import wait_for_leader
 from harness.vhost_user_client import VhostUserDisk
 
-BLOCK_SIZE = 4 * KIB
-PERSISTENT = ("--retries", 100, "--timeout", "60s")
 GROUPS = "/v1/zones/a/snapshot-groups"
-Writer = Callable[[bytes], object]
-
-
-def encode_counter(value: int) -> bytes:
-    return struct.pack("<Q", value).ljust(BLOCK_SIZE, b"\1")
-
-
-def read_counter(cluster: Cluster, name: str, offset: int = 0) -> int:
-    """`name` is of a snapshot, or of a detached volume."""
-    options = ["--read-only"] if "@" in name else []
-    attachment = cluster.cli.run("volume", "attach", name, *options, *PERSISTENT)
-    handle = connect_nbd(attachment["nbd_uri"])
-    (value,) = struct.unpack("<Q", read_range(handle, 8, offset))
-    handle.shutdown()
-    cluster.cli.run("volume", "detach", name, "--force")
-    return int(value)
-
-
-def open_writer(uri: str, offset: int = 0) -> Writer:
-    handle = connect_nbd(uri)
-    return lambda data: handle.pwrite(data, offset)
-
-
-@contextlib.contextmanager
-def write_counters(writers: Sequence[Writer]) -> Iterator[list[int]]:
-    """Writes each number through every writer in turn. Yields a list with the last complete one."""
-    completed, stopping = [0], threading.Event()
-
-    def run_writers() -> None:
-        while not stopping.is_set():
-            for write in writers:
-                write(encode_counter(completed[0] + 1))
-            completed[0] += 1
-
-    with ThreadPoolExecutor() as executor:
-        result = executor.submit(run_writers)
-        try:
-            wait_until(lambda: completed[0] > 0 or result.done(), "the first writes", 30)
-            yield completed
-        finally:
-            stopping.set()
-        result.result()
-
-
-def check_counters(values: Sequence[int], minimum: int = 1) -> None:
-    assert list(values) == sorted(values, reverse=True)
-    assert minimum <= values[-1] >= values[0] - 1
 
 
 @pytest.mark.sanitize

@@ -26,8 +26,9 @@ int get_snapshot_limit(const pb::VolumeRecord& record) {
                   kMaxCutCount / static_cast<int>(count_segments(record.layout())));
 }
 
-Status apply_snapshot_create(pb::VolumeRecord& record, const std::string& name,
+Status apply_snapshot_create(pb::VolumeRecord& record, const pb::ControllerRequest& request,
                              const std::string& secret) {
+  const std::string& name = request.change_snapshot().name();
   if (find_snapshot(record, name) != nullptr) {
     return make_error(StatusCode::kAlreadyExists,
                       "volume {} already has a snapshot {}: choose another name", record.name(),
@@ -46,6 +47,7 @@ Status apply_snapshot_create(pb::VolumeRecord& record, const std::string& name,
   pb::SnapshotLabel& label = *record.mutable_snapshots()->mutable_pending_label();
   label.set_name(name);
   label.set_secret(secret);
+  label.set_schedule_id(request.schedule_id());
   record.mutable_snapshots()->clear_last_snapshot_refusal();
   start_snapshot_attempt({&record, 1}, /*random=*/0);
   return {};
@@ -305,7 +307,7 @@ Status apply_snapshot_change(pb::VolumeRecord& record, const pb::ControllerReque
   mark_catalog_changed(record);
   switch (change.action()) {
     case pb::ChangeSnapshot::CREATE:
-      return apply_snapshot_create(record, change.name(), new_secret);
+      return apply_snapshot_create(record, request, new_secret);
     case pb::ChangeSnapshot::DELETE:
       return apply_snapshot_delete(record, change.name());
     case pb::ChangeSnapshot::REVERT:

@@ -33,6 +33,11 @@ inline constexpr char kEncryptionKey[] = "controller/encryption";
 inline constexpr char kWitnessTimeoutKey[] = "controller/witness-timeout";
 inline constexpr char kWriteSlotPrefix[] = "controller/slots/";
 inline constexpr char kRevocationPrefix[] = "revocations/";
+inline constexpr char kSchedulePrefix[] = "schedules/";
+// A random number that is part of the schedules' marks on snapshots and backups. Backups of etcd
+// omit it, so that a deleted schedule that a restore brings back deletes nothing from before.
+inline constexpr char kScheduleSaltKey[] = "schedule-salt";
+inline constexpr char kScheduleRootPrefix[] = "schedule";  // Of both.
 inline constexpr char kVolumePrefix[] = "volumes/";
 inline constexpr char kDeferredPrefix[] = "deferred/";  // See DeferredWriter.
 

@@ -57,6 +57,12 @@ void collect_controller_metrics(const Controller& controller, MetricSet& metrics
                     "The age of the oldest attempt at a pending group snapshot.",
                     to_seconds(find_longest_group_wait(term.get_zone().volumes,
                                                        std::chrono::system_clock::now())));
+  for (const auto& [name, state] : {std::pair{"current", pb::ScheduleStatus::CURRENT},
+                                    {"failing", pb::ScheduleStatus::FAILING},
+                                    {"late", pb::ScheduleStatus::LATE}}) {
+    metrics.add_gauge("zone_schedules", "The zone's schedules of snapshots and backups.",
+                      term.count_schedules(state), {{"state", name}});
+  }
   std::map<std::string, std::uint64_t> awaiting_counts = count_awaiting_pairs(term.get_zone());
   if (awaiting_counts.empty()) awaiting_counts[""] = 0;  // So that the metric always exists.
   for (const auto& [name, count] : awaiting_counts) {

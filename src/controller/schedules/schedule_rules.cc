@@ -1,0 +1,182 @@
+#include "controller/schedules/schedule_rules.h"
+
+#include <fmt/chrono.h>
+
+#include "common/injected_bug.h"
+#include "common/names.h"
+#include "common/retention.h"
+#include "controller/snapshots/revert_rules.h"
+#include "controller/snapshots/snapshot_rules.h"
+#include "controller/status/zone_views.h"
+#include "controller/volumes/volume_rules.h"
+
+namespace bulkhead {
+namespace {
+
+constexpr std::size_t kMaxScheduleNameSize = kMaxNameSize - sizeof("20270110T120000Z");
+constexpr std::uint64_t kMaxIntervalSeconds = std::uint64_t{366} * 24 * 3600;
+// A group keeps up to twice as many after it gains a volume, and a volume holds 250.
+constexpr std::uint64_t kMaxKeepCount = 100;
+
+}  // namespace
+
+Status check_schedule(const pb::Schedule& schedule) {
+  BULKHEAD_RETURN_IF_ERROR(check_name("schedule name", schedule.name()));
+  BULKHEAD_RETURN_IF_ERROR(check_printable("schedule name", schedule.name(), kMaxScheduleNameSize));
+  if (schedule.interval_seconds() < 1 || schedule.interval_seconds() > kMaxIntervalSeconds) {
+    return make_error(StatusCode::kInvalidArgument, "interval_seconds is {}, not from 1 to {}",
+                      schedule.interval_seconds(), kMaxIntervalSeconds);
+  }
+  if (schedule.keep_count() < 1 || schedule.keep_count() > kMaxKeepCount) {
+    return make_error(StatusCode::kInvalidArgument, "keep_count is {}, not from 1 to {}",
+                      schedule.keep_count(), kMaxKeepCount);
+  }
+  return {};
+}
+
+bool is_scheduled_volume(const pb::Schedule& schedule, const pb::VolumeRecord& volume) {
+  return !volume.is_deleted() && !is_soft_deleted(volume) && volume.tenant() == schedule.tenant() &&
+         std::ranges::any_of(volume.attributes().labels().entries(), [&](const auto& label) {
+           return label.key() == schedule.label().key() &&
+                  label.value() == schedule.label().value();
+         });
+}
+
+std::int64_t compute_grace_seconds(const pb::Schedule& schedule) {
+  return static_cast<std::int64_t>(
+      std::clamp<std::uint64_t>(schedule.interval_seconds() / 2, 10, 3600));
+}
+
+ScheduledSnapshots::ScheduledSnapshots(const ZoneState& zone, const pb::Schedule& schedule,
+                                       std::uint64_t owner_id,
+                                       std::vector<const pb::VolumeRecord*> volumes)
+    : zone_(zone), schedule_(schedule), owner_id_(owner_id), volumes_(std::move(volumes)) {}
+
+std::int64_t ScheduledSnapshots::compute_period(std::int64_t unix_seconds) const {
+  const std::uint64_t phase =
+      schedule_.schedule_id() ^ (schedule_.is_group() ? 0 : volumes_.front()->volume_id() >> 16);
+  const auto interval = static_cast<std::int64_t>(schedule_.interval_seconds());
+  return (unix_seconds + static_cast<std::int64_t>(phase % schedule_.interval_seconds())) /
+         interval;
+}
+
+// Not "in or after", so that a snapshot from a clock that ran ahead suppresses no later one.
+bool ScheduledSnapshots::has_snapshot_in(std::int64_t period) const {
+  return std::ranges::any_of(volumes_, [&](const pb::VolumeRecord* volume) {
+    return std::ranges::any_of(volume->snapshots().entries(), [&](const Entry& entry) {
+      return is_owned(entry) && compute_period(entry.label().created_unix_seconds()) == period;
+    });
+  });
+}
+
+const ScheduledSnapshots::Entry* ScheduledSnapshots::find_newest() const {
+  const Entry* newest = nullptr;
+  const auto& entries = volumes_.front()->snapshots().entries();
+  // The entries are usually in the order of their ids, so only the last one is looked up.
+  for (int index = entries.size() - 1; index >= 0; --index) {
+    const Entry& entry = entries[index];
+    const auto has_part = [&](const pb::VolumeRecord* volume) {
+      const Entry* part = find_snapshot(*volume, entry.label().name());
+      return part != nullptr && is_owned(*part);
+    };
+    if (is_owned(entry) && (newest == nullptr || entry.snapshot_id() > newest->snapshot_id()) &&
+        std::ranges::all_of(volumes_, has_part)) {
+      newest = &entry;
+    }
+  }
+  return newest;
+}
+
+pb::ControllerRequest ScheduledSnapshots::make_request() const {
+  pb::ControllerRequest request;
+  request.set_tenant(schedule_.tenant());
+  *request.mutable_quota() = schedule_.quota();
+  request.set_supports_encryption(true);
+  return request;
+}
+
+Result<pb::ControllerRequest> ScheduledSnapshots::plan_create(WallTime now) const {
+  if (schedule_.is_group() && zone_.may_lack_volumes())
+    return absl::UnavailableError("a server that has not reported may hold a volume of the group");
+  for (const pb::VolumeRecord* volume : volumes_) {
+    if (get_pending_snapshot_id(*volume) != 0) {
+      return make_error(StatusCode::kUnavailable, "snapshot {} of volume {} is pending",
+                        volume->snapshots().pending_label().name(), volume->name());
+    }
+    // The snapshot would stay pending, and keep the tenant from taking one.
+    if (describe_volume(zone_, *volume, ClientRole::kNone).health() != pb::Volume::HEALTHY)
+      return make_error(StatusCode::kUnavailable, "volume {} is not healthy", volume->name());
+  }
+  const std::string name = fmt::format("{}-{:%Y%m%dT%H%M%SZ}", schedule_.name(),
+                                       fmt::gmtime(std::chrono::system_clock::to_time_t(now)));
+  pb::ControllerRequest request = make_request();
+  request.set_schedule_id(owner_id_);
+  if (schedule_.is_group()) {
+    pb::SnapshotGroupRequest& group = *request.mutable_snapshot_group();
+    group.set_action(pb::SnapshotGroupRequest::CREATE);
+    group.set_name(name);
+    for (const pb::VolumeRecord* volume : volumes_) group.add_volume_ids(volume->volume_id());
+  } else {
+    request.mutable_volume()->set_volume_id(volumes_.front()->volume_id());
+    request.mutable_change_snapshot()->set_name(name);
+  }
+  return request;
+}
+
+std::optional<pb::ControllerRequest> ScheduledSnapshots::plan_deletion(
+    const std::array<std::string_view, 2>& pinned_names, std::size_t extra_count) const {
+  const std::size_t keep_count = schedule_.keep_count() + extra_count;
+  const auto has_excess = [&](const pb::VolumeRecord* volume) {
+    return std::cmp_greater(
+        std::ranges::count_if(volume->snapshots().entries(),
+                              [this](const Entry& entry) { return is_owned(entry); }),
+        keep_count);
+  };
+  if (std::ranges::none_of(volumes_, has_excess)) return std::nullopt;
+  std::vector<std::vector<RetainedItem>> items_by_volume;
+  for (const pb::VolumeRecord* volume : volumes_) {
+    std::vector<RetainedItem>& items = items_by_volume.emplace_back();
+    const pb::SnapshotList list = list_snapshots(zone_, *volume, WallTime());
+    for (const pb::SnapshotList::Snapshot& snapshot : list.snapshots()) {
+      if (snapshot.label().schedule_id() != owner_id_) continue;
+      items.push_back({snapshot.label().name(), snapshot.snapshot_id(),
+                       snapshot.copy_count() == 2 || is_bug_injected("retain_damaged_snapshots")});
+    }
+  }
+  const std::vector<std::uint64_t> floors = compute_retention_floors(items_by_volume, keep_count);
+  for (std::size_t index = 0; index < volumes_.size(); ++index) {
+    const pb::VolumeRecord& volume = *volumes_[index];
+    for (const RetainedItem& item : items_by_volume[index]) {
+      // Deleting the snapshot of a revert would cancel that.
+      if (item.snapshot_id >= floors[index] ||
+          std::ranges::count(pinned_names, item.snapshot_name) > 0 ||
+          item.snapshot_name == get_revert_snapshot_name(volume) ||
+          item.snapshot_name == volume.attributes().partly_reverted_snapshot()) {
+        continue;
+      }
+      pb::ControllerRequest request = make_request();
+      request.mutable_volume()->set_volume_id(volume.volume_id());
+      // Any call in between voids this decision, such as one that gives the name to another cut.
+      request.set_revision(compute_revision(volume));
+      request.mutable_change_snapshot()->set_action(pb::ChangeSnapshot::DELETE);
+      request.mutable_change_snapshot()->set_name(item.snapshot_name);
+      return request;
+    }
+  }
+  return std::nullopt;
+}
+
+pb::BackupClaim ScheduledSnapshots::describe_backup(const Entry& snapshot) const {
+  pb::BackupClaim claim;
+  claim.set_tenant(schedule_.tenant());
+  claim.set_store_name(schedule_.backup_store());
+  claim.set_owner_id(owner_id_);
+  claim.set_keep_count(schedule_.keep_count());
+  claim.set_snapshot_name(snapshot.label().name());
+  claim.set_volume_id(volumes_.front()->volume_id());
+  claim.set_cut_id(snapshot.cut_id());
+  claim.set_is_group(schedule_.is_group());
+  return claim;
+}
+
+}  // namespace bulkhead
