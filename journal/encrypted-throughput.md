@@ -48,7 +48,7 @@ at depth 16.
 io-performance.md had found no gain from receives of 256 KiB. This series did, and the difference is not explained.
 On top of the larger receives, in a second series, 512 KiB for both sizes gave 642 (622-645) and 1,074 (983-1,076)
 against 619 (616-634) and 965 (860-1,001). Without the kernel thread as well, it gave 675 (594-680) and 1,117
-(1,040-1,131), with 16% and 21% less processor time. That combination is the next one to try, beside a small neighbor.
+(1,040-1,131), with 16% and 21% less processor time. That combination [slows a neighbor](batching.md#what-failed).
 
 Turning the provider off changed nothing in either series, and the first guess was a fault of the build. The second
 series printed the processor's flags: it has VAES but no AVX-512, so the provider was never loaded. ipsec-mb 1.3 has
@@ -74,7 +74,7 @@ since 0.4.0 up to the larger receives, among them the standbys' write streams.
 | ... pinned to 8 idle processors beside 20 busy ones | 554 (544-645); 367 (359-491) | 286 (273-340); 191 (190-202) |
 
 The aim for 1 MiB requests was 2.5 and 2.2 times, and this processor gives 1.2. The cause of the slower deep writes
-was not isolated. The likely one is that every write now also goes to the standby at once.
+is that every write now also goes to the standby at once: see [batching.md](batching.md).
 
 ## Depth 1
 
