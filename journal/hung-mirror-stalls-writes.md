@@ -14,5 +14,7 @@
 
 **Credits brought the stall back.** A write that waits for the mirror's credit is not sequenced, so the mirror owed neither a write nor a confirmation. The simulator found it, in seed 39 of `--scale pools`.
 A request for credit now counts like a write (`CreditTest.MirrorWhoseDiskHangsBeforeItLogsACreditIsReplaced`).
+The pair then counted as degraded, but its primary did not report that write as a waiting writer. With slow disks on all other servers, placement reserved their space for
+volumes with one, and never granted the copy (`gray_stall`, in a run with group snapshots). The same test now checks the report.
 
 **Tests.** `SlowDiskTest.MirrorWithAHungDiskIsReplacedLikeALostOne`, `FirstWriteOfAClientAlsoExposesAFullMirror` and `MirrorWhoseDiskResumesNeedsNoCopy`.

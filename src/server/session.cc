@@ -788,6 +788,8 @@ std::optional<Time> Session::find_oldest_arrival(const Replica& replica) const {
   if (!sequenced_writes_.empty()) return sequenced_writes_.front().arrived_at;
   if (!unsequenced_writes_.empty()) return unsequenced_writes_.front().arrived_at;
   if (!oversized_writes_.empty()) return oversized_writes_.front().arrived_at;
+  // A mirror whose disk hangs stays paired, and never grants the credit.
+  if (!pinning_writes_.empty() && replica.is_degraded()) return pinning_writes_.front().arrived_at;
   if (!deferred_reads_.empty()) return deferred_reads_.front().arrived_at;
   for (const Request& read : unproven_reads_) {
     if (read.sequence > replica.get_stored().committed_sequence) return read.arrived_at;

@@ -241,6 +241,8 @@ TEST_F(CreditTest, MirrorWhoseDiskHangsBeforeItLogsACreditIsReplaced) {
   const PendingWrite write = start_write(volume_, {8 * kMiB, kMaxIoSize}, 'b');
   ASSERT_TRUE(world.run_until([&] { return !servers[0].report.degraded_replicas().empty(); }, 6s));
   EXPECT_EQ(find_replica(0)->get_stored().last_sequence, last_sequence);
+  world.run_for(1s);
+  EXPECT_TRUE(servers[0].report.degraded_replicas().at(0).has_waiting_writer());
   grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
   ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
   commit_epoch(0, 2, {0, 1, 2});
