@@ -10,6 +10,8 @@ from harness import write_range
 from harness.etcd_loss import list_names
 from harness.placement import disable_optional_copies
 from test_disk_faults import BAD_OFFSET, BLOCK_SIZE, DATA, corrupt_block
+from test_group_snapshots import (
+    PERSISTENT, check_counters, encode_counter, open_writer, read_counter, write_counters)
 
 RELEASED_PROGRAM = BINARY_DIRECTORY.parent / "releases" / "8bbe6a0d" / "bulkhead"
 pytestmark = pytest.mark.skipif(not RELEASED_PROGRAM.exists(), reason="needs `make build-releases`")
@@ -93,3 +95,44 @@ def test_encrypted_connections_carry_data_between_the_releases(start_cluster):
     zone.check_data()
     zone.cluster.kill_processes(zone.source)
     zone.check_data()
+
+
+def test_pending_snapshots_complete_and_an_old_agent_never_cuts_a_group(start_cluster):
+    cluster = start_cluster(program=RELEASED_PROGRAM, servers_per_zone=2)
+    old_cli, cli, names = cluster.cli, Cli(cluster.config_path), ("plain", "segmented")
+    for name, segment_size in zip(names, (0, MIB)):
+        old_cli.run("volume", "create", name, "--zone", "a", "--size", 2 * MIB,
+                    "--segment-size", segment_size)
+    writers = [open_writer(cluster.attach_volume(name)) for name in names]
+    for write in writers:
+        write(encode_counter(1))
+    cluster.kill_processes("a-server-2")
+    for name in names:
+        cluster.wait_for_health(name, "degraded")
+        assert "is recorded" in old_cli.run_failing("snapshot", "create", f"{name}@old",
+                                                    "--retries", 0)
+
+    def upgrade_processes(*process_names):
+        cluster.stop_processes(*process_names)
+        cli.run("dev", "start", "--dir", cluster.directory, *process_names)
+
+    upgrade_processes(*list_names(cluster, "controller", "placement", "api"))
+    create_group = ("snapshot", "create-group", "new", *names, *PERSISTENT)
+    assert "need feature level 4" in cli.run_failing(*create_group)
+    cluster.start_processes("a-server-2")
+    for name in names:
+        wait_until(lambda: cli.run("snapshot", "list", name)["snapshots"][0]["health"] == "healthy",
+                   "the pending snapshot is taken", 60)
+        assert read_counter(cluster, f"{name}@old") == 1
+
+    for name in list_names(cluster, "server"):
+        upgrade_processes(name)
+    wait_until(lambda: cli.try_run("snapshot", "create-group", "idle", *names).returncode == 0,
+               "the servers cut the idle volumes", 60)
+    with write_counters(writers):
+        result = cli.try_run(*create_group)
+    # The servers succeed only if the writer has paused between their two cuts.
+    if result.returncode == 0:
+        check_counters([read_counter(cluster, f"{name}@new") for name in names])
+    else:
+        assert "no client has cut them" in result.stderr
