@@ -7,11 +7,11 @@ import pytest
 
 from harness import BINARY_DIRECTORY, MIB, Cli, connect_nbd, poll_command, read_range, wait_until
 from harness import write_range
+from harness.counters import (
+    PERSISTENT, check_counters, encode_counter, open_writer, read_counter, write_counters)
 from harness.etcd_loss import list_names
 from harness.placement import disable_optional_copies
 from test_disk_faults import BAD_OFFSET, BLOCK_SIZE, DATA, corrupt_block
-from test_group_snapshots import (
-    PERSISTENT, check_counters, encode_counter, open_writer, read_counter, write_counters)
 
 RELEASED_PROGRAM = BINARY_DIRECTORY.parent / "releases" / "8bbe6a0d" / "bulkhead"
 pytestmark = pytest.mark.skipif(not RELEASED_PROGRAM.exists(), reason="needs `make build-releases`")
