@@ -59,6 +59,14 @@ maximum of five runs in milliseconds, and include about 15 ms of the Python clie
 
 csi-sanity 5.4.0 passes 74 of the 75 specs that apply. The other demands the error for a snapshot name that another volume has.
 
+The shipped manifests ran on one node with nbdfuse and the real sidecars, built from their sources: external-provisioner 6.4.1, external-attacher 4.13.1, external-resizer 2.3.1,
+and external-snapshotter 8.7.1 with its controller. The controller's pod had one replica and the host's network. That covered capacity, dynamic claims of all three kinds of
+volume, ReadWriteOncePod, a snapshot, a restore, a clone, an expansion at the pod's next start, and deletion. The health monitor, the liveness probe and a second
+node were not run, nor was a raw block volume under Nomad.
+
+In a guest with Linux 7.3 and ublk, external-resizer and kubelet grew an encrypted ext4 volume and a raw one from 64 MiB to 1 GiB under a running pod. After a forced detach,
+a pod's write failed, kubelet unstaged the volume, and the next pod mounted it.
+
 ## What failed in the tests
 
 The plugin assumed that kubelet repeats a failed registration. It does so only for a new socket, so a plugin that started during an upgrade of the agent stayed

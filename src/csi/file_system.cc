@@ -1,5 +1,6 @@
 #include "csi/file_system.h"
 
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/vfs.h>
@@ -83,8 +84,7 @@ Status copy_image_range(const FileDescriptor& image, off_t start, off_t end, Blo
 }
 
 // mkfs writes to a file, so that the plugin decides the order of the device's writes: the first
-// block, which has the superblock, replaces the marker in the last one. An mkfs that outlives the
-// plugin cannot reach the device either.
+// block, which has the superblock, replaces the marker in the last one.
 Status format_device(BlockDevice& device, const FileSystem& file_system,
                      const std::filesystem::path& image_directory) {
   constexpr off_t kBlock = kBlockSize;
@@ -146,10 +146,12 @@ Status grow_file_system(const std::filesystem::path& device_path,
 }
 
 Status run_tool(const std::vector<std::string>& arguments) {
-  const Status status = run_program(arguments).status();
-  if (absl::IsNotFound(status))
-    return make_error(StatusCode::kInternal, "the program {} is not in PATH", arguments.front());
-  return status.ok() ? status : absl::InternalError(status.message());
+  std::vector<std::string> command{"setpriv", "--pdeathsig=KILL"};
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  const Status status = run_program(command).status();
+  if (status.ok()) return {};
+  return make_error(StatusCode::kInternal, "{}: {}", arguments.front(),
+                    std::string(absl::StripPrefix(status.message(), "setpriv failed: ")));
 }
 
 }  // namespace bulkhead::csi

@@ -38,7 +38,8 @@ Result<const FileSystem*> ensure_file_system(BlockDevice& device, const FormatPo
 Status grow_file_system(const std::filesystem::path& device_path,
                         const std::filesystem::path& mount_path);
 
-// Any failure is INTERNAL, and quotes the program's output.
+// The program dies with the plugin, so it cannot act after the next plugin's calls. Any failure is
+// INTERNAL, and quotes the program's output.
 Status run_tool(const std::vector<std::string>& arguments);
 
 }  // namespace bulkhead::csi

@@ -85,9 +85,10 @@ class Driver:
         self.controller.call_until_done("ControllerUnpublishVolume", volume_id=volume_id,
                                         node_id=self.get_node_id())
 
-    def get_statistics(self, volume_id):
-        return self.node.call("NodeGetVolumeStats", volume_id=volume_id,
-                              volume_path=f"{self.node.directory / volume_id}.target")
+    def get_statistics(self, volume_id, node=None):
+        node = node or self.node
+        return node.call("NodeGetVolumeStats", volume_id=volume_id,
+                         volume_path=f"{node.directory / volume_id}.target")
 
     def access_directly(self, volume_id, action):
         result = action(connect_nbd(self.cli.run("volume", "attach", volume_id)["nbd_uri"]))
@@ -165,18 +166,24 @@ def test_create_applies_the_class_and_the_topology_and_is_idempotent(driver):
         name, 32 * MIB - 1, accessibility_requirements={
             "requisite": make_topology("a", "b"), "preferred": make_topology("b")},
         parameters={"iops": "900", "bandwidth": "20MiB/s", "standby": "off", "encrypt": "True",
+                    "spread_group": "group", "segment_size": "16MiB",
                     "csi.storage.k8s.io/pv/name": "ignored"})
     volume = controller.call_until_done("CreateVolume", **fields)["volume"]
     assert volume["accessible_topology"] == make_topology("b")
     shown = driver.cli.run("volume", "show", volume["volume_id"])
     assert (shown["size_bytes"], shown["is_encrypted"], shown["standby"], shown["limits"]) == (
         32 * MIB, True, "off", {"iops": 900, "bytes_per_second": 20 * MIB})
+    assert (shown["spread_group"], len(shown["segments"])) == ("group", 2)
 
     controller.kill_and_start()
     fields["accessibility_requirements"]["preferred"] = make_topology("a")
     assert controller.call("CreateVolume", **fields)["volume"] == volume
     for change in ({"capacity_range": {"required_bytes": GIB}}, {"parameters": {}}):
         assert controller.get_code("CreateVolume", **fields | change) == "ALREADY_EXISTS"
+    controller.call_until_done("ControllerExpandVolume", volume_id=volume["volume_id"],
+                               capacity_range={"required_bytes": 48 * MIB})
+    assert controller.call("CreateVolume", **fields)["volume"] == volume | {
+        "capacity_bytes": str(48 * MIB)}
     for _ in range(2):
         controller.call("DeleteVolume", volume_id=volume["volume_id"])
     fields["accessibility_requirements"]["preferred"] = make_topology("b")
@@ -342,6 +349,26 @@ def test_every_call_can_be_repeated_after_a_crash_of_the_plugin(driver):
     assert controller.call("ListSnapshots")["entries"] == []
 
 
+def test_a_mount_program_does_not_outlive_the_plugin(driver):
+    (driver.sandbox.directory / "mount").write_text("#!/bin/sh\nexec sleep 600\n")
+    (driver.sandbox.directory / "mount").chmod(0o755)
+    driver.sandbox.environment["PATH"] = (
+        f"{driver.sandbox.directory}:{driver.sandbox.environment['PATH']}")
+    driver.node.kill_and_start()
+    fields = driver.attach_volume(driver.create_volume("slow"))
+
+    def is_mounting():
+        return driver.sandbox.try_run("pgrep", "--full", "^sleep 600").returncode == 0
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(driver.node.get_code, "NodeStageVolume", **fields)
+        wait_until(is_mounting, "the program runs")
+        assert driver.node.get_code("NodeStageVolume", **fields) == "ABORTED"
+        driver.node.kill_and_start()
+    wait_until(lambda: not is_mounting(), "the program has ended", 10)
+    driver.detach_volume(fields["volume_id"])
+
+
 def test_a_volume_moves_to_another_node_only_after_the_fence(start_cluster, start_driver):
     cluster = start_cluster(agents=2)
     driver = start_driver(cluster)
@@ -386,6 +413,11 @@ def test_a_volume_moves_to_another_node_only_after_the_fence(start_cluster, star
     # The old node can no longer read the volume, and must not take it for a blank one.
     assert driver.node.get_code("NodeStageVolume", **stale_fields) != "OK"
     driver.unmount_volume(volume_id)
+
+    # An NBD device does not survive a crash of the agent, but the next stage replaces it.
+    cluster.kill_processes("agent-2")
+    cluster.start_processes("agent-2")
+    assert driver.get_statistics(volume_id, other_node)["volume_condition"]["abnormal"]
     driver.unmount_volume(volume_id, other_node)
     assert (driver.mount_volume(volume_id, node=other_node) / "file").read_bytes() == b"third!"
     driver.unmount_volume(volume_id, other_node)
