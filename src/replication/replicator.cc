@@ -37,6 +37,13 @@ bool is_mirror_flush_awaited(const Replica& replica) {
          });
 }
 
+// A new pair's first write needs several of these in a row, each of which shows a working disk.
+bool is_answer_after_flush(const Replica& replica, const pb::PeerMessage& message) {
+  if (message.has_credit_reply()) return !message.credit_reply().is_reclaim_hint();
+  return message.has_confirmed_number() && replica.get_record().writer_id() != 0 &&
+         message.confirmed_number() == replica.get_progress().writer_confirmation;
+}
+
 }  // namespace
 
 Replicator::Replicator(Runtime& runtime, Store& store, ReplicaTable& replicas,
@@ -303,6 +310,8 @@ bool Replicator::is_next_write(const Replica& replica, const pb::ReplicatedWrite
 void Replicator::handle_mirror_message(const pb::PeerMessage& message) {
   Replica* replica = replicas_.find_pairing(PairId(message.volume_id()), message.exchange_id());
   if (replica == nullptr || !replica->is_paired() || !replica->is_primary()) return;
+  if (is_answer_after_flush(*replica, message))
+    replica->get_progress().mirror_awaited_since.reset();
   if (message.has_confirmed_number()) {
     replica->finish_confirmation(message.confirmed_number());
     if (log_forwarded_writes(*replica)) on_progress_(*replica);

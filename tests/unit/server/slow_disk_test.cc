@@ -93,6 +93,19 @@ TEST_F(SlowDiskTest, SyncOfDisksThatCountAsSlowStartsNoCopy) {
   EXPECT_TRUE(find_replica(0)->is_paired());
 }
 
+// The first write of a pairing waits for the writer's record, and then for its own flush.
+TEST_F(SlowDiskTest, EachFlushedAnswerOfASlowMirrorCountsAsProgress) {
+  set_flush_time(1, 1200ms);
+  for (int round = 0; round < 5; ++round) ASSERT_TRUE(write_value(volume_, kBlock, 'b'));
+  kill_server(0);
+  start_server(0);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(0) && find_replica(0)->is_paired(); }, 9s));
+  const PendingWrite write = start_write(volume_, kBlock, 'c');
+  EXPECT_FALSE(
+      world.run_until([&] { return find_replica(0)->get_progress().is_mirror_stalled; }, 10s));
+  EXPECT_EQ(*write, Status());
+}
+
 TEST_F(SlowDiskTest, SyncThatWaitsForAHungDiskEndsInDegradation) {
   servers[0].medium->get_options().is_hung = true;
   commit_epoch(0, 1, {0, 1});
