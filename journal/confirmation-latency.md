@@ -56,4 +56,4 @@ None was kept. The congestion control remains the host's setting.
 ## Not tried
 
 - A connection and a thread only for confirmations would remove the mirror's queue. That thread would have to see every unpairing before it takes effect.
-- Sending a write to the mirror together with its confirmation would save the writes' extra round trip. [Reads without clocks](reads-without-clocks.md) has its price.
+- Sending a write to the mirror together with its confirmation was [built later](overlapped-proofs.md).

@@ -38,7 +38,7 @@ applied it. The options were:
 |---|---|
 | Discard such writes at the rejoin | Not enough: if the member that knows of the fence is lost, the write stays |
 | Compare the client's clock with the server's | Fails when both are paused together |
-| Send the write to the mirror first, and log it on the mirror's receipt, before its flush | Costs no latency, but the mirror is then usually ahead, and a lone primary no longer has every write. Not built |
+| Send the write to the mirror first, and log it on the mirror's receipt, before its flush | Costs no latency, but the mirror is then usually ahead, and a lone primary no longer has every write. [Built later](overlapped-proofs.md) |
 | **Wait for a confirmation, as a read does** | Chosen. It costs one round trip, which concurrent requests share |
 
 ## Cost
