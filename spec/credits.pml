@@ -38,7 +38,7 @@
 #define FORGET_LATER_DEBITS 7
 #define NO_ROW_QUERY 8
 #define FREE_SHARED_TRIM 9
-#define FREE_UNSHARED_TRIM 10
+#define CATCH_UP_READS_TRIM 10
 #define TRIM_PROVES_ROW 11
 #define KEEP_ROWS_ACROSS_SNAPSHOT 12
 #define ACCEPT_ROWS_BEFORE_SNAPSHOT 13
@@ -46,6 +46,7 @@
 #define FETCH_ALONE 15
 #define KEEP_ROWS_ACROSS_CUTOVER 16
 #define STATE_RELEASED_CREDIT 17
+#define KEEP_TRIMMABLE_ACROSS_SNAPSHOT 18
 #ifndef BUG
 #define BUG 0
 #endif
@@ -55,7 +56,7 @@
 #define TRIM ALL_CHUNKS
 #define count_chunks(chunks) (((chunks) & 1) + ((chunks) >> 1))
 
-mtype = { RECORD, GROW, SHRINK, DROP_ROWS, ACKNOWLEDGEMENT, REPLY };
+mtype = { RECORD, GROW, SHRINK, DROP_ROWS, FREE_EMPTY_ROWS, ACKNOWLEDGEMENT, REPLY };
 typedef Member {
   unsigned row_mask : 2;
   unsigned data_mask : 2;
@@ -70,12 +71,13 @@ byte waiting_write, request_count;
 
 /* The primary's account, which lasts for one pairing. */
 byte usable_credit, known_mask, snapshot_sequence;
+byte trimmable_mask; /* The chunks that are known to have a row, or no data. */
 byte debits[MAX_SEQUENCE + 1]; /* Cumulative, by sequence number. */
 bool is_request_pending, is_shrink_pending;
 
 chan to_mirror = [2] of { mtype };
-chan statements = [1] of { mtype, byte, byte, byte }; /* Sequence, credit, rows. */
-hidden byte content, chunks, sequence, stated_credit, debit;
+chan statements = [1] of { mtype, byte, byte, byte, byte }; /* Sequence, credit, rows, trimmable. */
+hidden byte content, chunks, trimmable_chunks, sequence, stated_credit, debit;
 hidden mtype kind;
 
 #define primary_sequence (is_primary -> live.last_sequence : peer.last_sequence)
@@ -85,10 +87,9 @@ hidden mtype kind;
 #define can_sequence (can_send && primary_sequence < MAX_SEQUENCE)
 #define assumed_mask (known_mask | (BUG == DEBIT_BY_PEER_ROWS && !is_primary -> peer.row_mask : 0))
 #define write_debit(touched) count_chunks((touched) & ~assumed_mask)
-/* A catch-up sends the range's current content, so a later write can turn a trim into a write. */
-#define trim_debit \
-  (BUG == FREE_SHARED_TRIM -> 0 : \
-   (BUG == FREE_UNSHARED_TRIM -> write_debit(live.data_mask | peer.data_mask) : write_debit(TRIM)))
+#define trim_debit (BUG == FREE_SHARED_TRIM -> 0 : count_chunks(TRIM & ~trimmable_mask))
+/* A trim allocates only where it hides shared data. */
+#define shared_mask(member) (member.data_mask & ~member.row_mask)
 
 inline copy_member(target, source) {
   target.row_mask = source.row_mask;
@@ -126,8 +127,9 @@ inline apply_record(receiver, is_limited) {
   content = (next_record(receiver) == TRIM -> 0 : ALL_CHUNKS);
   store_record(receiver, is_limited)
 }
+/* A write is sent with its range's current content, and a trim as zeros. */
 inline catch_up(receiver, is_limited, sender) {
-  content = sender.data_mask;
+  content = (next_record(receiver) == TRIM && BUG != CATCH_UP_READS_TRIM -> 0 : sender.data_mask);
   store_record(receiver, is_limited)
 }
 
@@ -148,7 +150,8 @@ inline sequence_write(chunk) {
   assert(!WITNESS || live.credit + live.free_count > 0);
   debit = write_debit(chunk);
   sequence_record(chunk);
-  known_mask = known_mask | chunk
+  known_mask = known_mask | chunk;
+  trimmable_mask = trimmable_mask | (HAS_TRIMS -> chunk : 0)
 }
 
 /* A request follows the earlier writes, in the stream and in the member's log. */
@@ -157,6 +160,7 @@ inline handle_request(action) {
   :: action == GROW && live.free_count > 0 -> live.free_count--; live.credit++
   :: action == SHRINK -> release_credit()
   :: action == DROP_ROWS -> live.row_mask = 0
+  :: action == FREE_EMPTY_ROWS -> live.row_mask = live.row_mask & live.data_mask
   :: else
   fi;
   is_reply_due = true
@@ -173,7 +177,7 @@ inline send_request(request) {
 inline unpair_members() {
   do
   :: nempty(to_mirror) -> to_mirror?_
-  :: nempty(statements) -> statements?_, _, _, _
+  :: nempty(statements) -> statements?_, _, _, _, _
   :: empty(to_mirror) && empty(statements) -> break
   od;
   is_paired = false;
@@ -182,6 +186,7 @@ inline unpair_members() {
   is_reply_due = false;
   usable_credit = 0;
   snapshot_sequence = 0;
+  trimmable_mask = 0;
   known_mask = (BUG == KEEP_ROWS_ACROSS_CUTOVER -> known_mask : 0);
   for (sequence : 1 .. MAX_SEQUENCE) { debits[sequence] = 0 }
   if
@@ -222,12 +227,14 @@ active proctype Pair() {
       HAS_TRIMS && !is_quiet && can_sequence && usable_credit >= trim_debit ->
       debit = trim_debit;
       sequence_record(TRIM);
+      trimmable_mask = ALL_CHUNKS;
       known_mask = (BUG == TRIM_PROVES_ROW -> ALL_CHUNKS : known_mask)
     }
   :: d_step {
       HAS_SNAPSHOTS && !is_quiet && can_sequence && is_committed ->
       debit = 0;
       sequence_record(SNAPSHOT);
+      trimmable_mask = (BUG == KEEP_TRIMMABLE_ACROSS_SNAPSHOT -> trimmable_mask : 0);
       known_mask = (BUG == KEEP_ROWS_ACROSS_SNAPSHOT -> known_mask : 0);
       snapshot_sequence = (BUG == ACCEPT_ROWS_BEFORE_SNAPSHOT -> 0 : primary_sequence)
     }
@@ -241,15 +248,22 @@ active proctype Pair() {
   :: d_step {
       HAS_ROW_LOSS && !is_quiet && can_send && !is_request_pending ->
       known_mask = 0;
+      trimmable_mask = 0;
       send_request(DROP_ROWS)
     }
   :: d_step {
+      HAS_ROW_LOSS && HAS_TRIMS && !is_quiet && can_send && !is_request_pending ->
+      known_mask = 0;
+      send_request(FREE_EMPTY_ROWS)
+    }
+  :: d_step {
       nempty(statements) ->
-      statements?kind, sequence, stated_credit, chunks;
+      statements?kind, sequence, stated_credit, chunks, trimmable_chunks;
       if
       :: kind == REPLY ->
         is_request_pending = false;
         is_shrink_pending = false;
+        trimmable_mask = trimmable_mask | (sequence >= snapshot_sequence -> trimmable_chunks : 0);
         known_mask = known_mask | (sequence >= snapshot_sequence && BUG != NO_ROW_QUERY -> chunks : 0)
       :: else
       fi;
@@ -279,7 +293,8 @@ active proctype Pair() {
       :: else
       fi;
       statements!(is_reply_due -> REPLY : ACKNOWLEDGEMENT), live.last_sequence, live.credit,
-                 (is_reply_due -> live.row_mask : 0);
+                 (is_reply_due -> live.row_mask : 0),
+                 (is_reply_due && HAS_TRIMS -> ALL_CHUNKS & ~shared_mask(live) : 0);
       is_reply_due = false
     }
 

@@ -122,7 +122,7 @@ void CatchUp::send_relayed_pieces() {
       if (job.content) {
         send_piece(id, job, write, kRelayedPieceSize);
       } else {
-        read_content(id, job, write.range);
+        read_content(id, job, write);
       }
     }
   }
@@ -149,7 +149,7 @@ void CatchUp::send_pieces() {
           delay = granted_delay;
         }
       }
-      if (!job.content && !job.is_reading) read_content(id, job, find_next_write(id, job)->range);
+      if (!job.content && !job.is_reading) read_content(id, job, *find_next_write(id, job));
       if (!job.content) continue;
       if (next == nullptr || job.content->data.size() < next->second.content->data.size()) {
         next = &entry;
@@ -167,9 +167,11 @@ void CatchUp::send_pieces() {
   }
 }
 
-void CatchUp::read_content(PairId id, Job& job, ByteRange range) {
-  // Only a write of zeros can be this long.
-  if (range.length > kMaxIoSize ||
+void CatchUp::read_content(PairId id, Job& job, const UncommittedWrite& write) {
+  // A trim's present content may include later writes, and the receiver has no credit to store all
+  // of its chunks. Only a trim can exceed kMaxIoSize, and earlier disk formats have no flag.
+  const ByteRange range = write.range;
+  if ((write.is_trim && !is_bug_injected("catch_up_reads_trim")) || range.length > kMaxIoSize ||
       find_snapshot_record(*replicas_.find_replica(id), job.next_sequence) != nullptr) {
     job.content.emplace();
     return;

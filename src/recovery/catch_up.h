@@ -57,7 +57,7 @@ class CatchUp {
   const UncommittedWrite* find_next_write(PairId id, const Job& job);
   void send_pieces();
   void send_relayed_pieces();
-  void read_content(PairId id, Job& job, ByteRange range);
+  void read_content(PairId id, Job& job, const UncommittedWrite& write);
   void handle_content(PairId id, ReadResult content);
   void request_substitutes(PairId id, Job& job, const std::vector<std::uint64_t>& offsets);
   // Returns the size of the piece.

@@ -98,8 +98,9 @@ struct PairCredits {
     bool is_mirror = false;
     bool is_for_pins = false;
     CreditAccount account = {};
-    KnownRows known_rows = {};       // Only of the mirror.
-    std::uint64_t target_bytes = 0;  // The credit that it should hold, if that is above the floor.
+    KnownRows known_rows = {};        // Only of the mirror.
+    KnownRows trimmable_chunks = {};  // Of a clone's mirror: where a trim needs no credit.
+    std::uint64_t target_bytes = 0;   // The credit that it should hold, if that is above the floor.
     std::uint64_t recent_debit_bytes = 0;                   // Since the last review.
     std::optional<std::uint64_t> shrink_target_bytes = {};  // Of the last request, if it shrank.
     std::uint64_t needed_bytes = 0;                         // Of the last request.

@@ -33,10 +33,16 @@ void forget_unshared_rows(PairCredits& credits, Sequence sequence) {
   if (!is_bug_injected("keep_unshared_rows")) mirror.known_rows = {};
 }
 
+std::uint64_t compute_missing_row_bytes(const Store& store, PairId id, ByteRange range) {
+  std::uint64_t byte_count =
+      round_up(range.get_end(), kChunkSize) - round_down(range.offset, kChunkSize);
+  store.visit_head_rows(id, range, [&](std::uint64_t) { byte_count -= kChunkSize; });
+  return byte_count;
+}
+
 }  // namespace
 
-// A catch-up sends the current content of a short trim's range, which a later write can turn into
-// a write of all its chunks. A long trim creates rows only to hide those of a clone's origin.
+// A trim creates rows only to hide the data of a clone's origin.
 std::uint64_t CreditManager::compute_debit(const Replica& replica, const Member& member,
                                            ByteRange range, bool is_trim) const {
   const PairId id = replica.get_id();
@@ -46,17 +52,16 @@ std::uint64_t CreditManager::compute_debit(const Replica& replica, const Member&
                ? member.known_rows.count_unknown_chunks(range) * kChunkSize
                : store_.compute_newly_pinned_bytes(id, range);
   }
-  if (is_trim && (range.length > kMaxIoSize || is_bug_injected("free_short_trim")) &&
-      !replica.get_config().has_origin()) {
-    return 0;
+  if (is_trim) {
+    if (!replica.get_config().has_origin()) return 0;
+    if (member.is_mirror) return member.trimmable_chunks.count_unknown_chunks(range) * kChunkSize;
+    std::uint64_t byte_count = 0;
+    store_.visit_origin_chunks(id, range, [&](std::uint64_t) { byte_count += kChunkSize; });
+    return byte_count;
   }
   if (member.is_mirror && !is_bug_injected("debit_by_primary_rows"))
     return member.known_rows.count_unknown_chunks(range) * kChunkSize;
-  if (!member.account.is_thin()) return 0;
-  std::uint64_t byte_count =
-      round_up(range.get_end(), kChunkSize) - round_down(range.offset, kChunkSize);
-  store_.visit_head_rows(id, range, [&](std::uint64_t) { byte_count -= kChunkSize; });
-  return byte_count;
+  return member.account.is_thin() ? compute_missing_row_bytes(store_, id, range) : 0;
 }
 
 bool CreditManager::can_write(Replica& replica, ByteRange range, bool is_trim) {
@@ -92,6 +97,8 @@ void CreditManager::debit_write(Replica& replica, Sequence sequence, ByteRange r
     member.account.add_debit(sequence, byte_count);
     member.recent_debit_bytes += byte_count;
     if (member.is_mirror && !is_trim) member.known_rows.add_range(range);
+    if (member.is_mirror && !member.is_for_pins && replica.get_config().has_origin())
+      member.trimmable_chunks.add_range(range);
     if (!member.is_mirror && member.is_for_pins)
       replicas_.get_space().get_pins().use_credit(replica.get_id(), byte_count);
   }
@@ -114,6 +121,7 @@ void CreditManager::begin_snapshot_record(Replica& replica, const pb::SnapshotRe
   for (const bool is_mirror : {false, true}) {
     credits.get_member(is_mirror).account.begin_revert(sequence);
     credits.get_member(is_mirror).known_rows = {};
+    credits.get_member(is_mirror).trimmable_chunks = {};
   }
 }
 
@@ -178,23 +186,29 @@ void CreditManager::handle_message(Replica& replica, const pb::PeerMessage& mess
   handle_reply(replica, mirror, reply);
 }
 
-void CreditManager::list_free_chunks(PairId id, const pb::CreditRequest& request,
+void CreditManager::list_free_chunks(const Replica& replica, const pb::CreditRequest& request,
                                      pb::CreditReply& reply) const {
-  reply.set_first_index(request.first_index());
-  auto& masks = *reply.mutable_row_masks();
-  masks.Resize(KnownRows::kQueryChunkCount / KnownRows::kChunksPerMask,
-               request.is_for_pins() ? UINT64_MAX : 0);
+  constexpr int kMaskCount = KnownRows::kQueryChunkCount / KnownRows::kChunksPerMask;
+  const PairId id = replica.get_id();
   const ByteRange range{request.first_index() * kChunkSize,
                         KnownRows::kQueryChunkCount * kChunkSize};
-  store_.visit_head_rows(id, range, [&](std::uint64_t index) {
-    if (request.is_for_pins() &&
-        store_.compute_newly_pinned_bytes(id, {index * kChunkSize, kChunkSize}) == 0) {
-      return;
-    }
+  const auto flip_bit = [&](auto& masks, std::uint64_t index) {
     const std::uint64_t bit = index - request.first_index();
     masks[static_cast<int>(bit / KnownRows::kChunksPerMask)] ^= std::uint64_t{1}
                                                                 << bit % KnownRows::kChunksPerMask;
+  };
+  reply.set_first_index(request.first_index());
+  reply.mutable_row_masks()->Resize(kMaskCount, request.is_for_pins() ? UINT64_MAX : 0);
+  store_.visit_head_rows(id, range, [&](std::uint64_t index) {
+    if (!request.is_for_pins() ||
+        store_.compute_newly_pinned_bytes(id, {index * kChunkSize, kChunkSize}) != 0) {
+      flip_bit(*reply.mutable_row_masks(), index);
+    }
   });
+  if (request.is_for_pins() || !replica.get_config().has_origin()) return;
+  reply.mutable_trim_masks()->Resize(kMaskCount, UINT64_MAX);
+  store_.visit_origin_chunks(
+      id, range, [&](std::uint64_t index) { flip_bit(*reply.mutable_trim_masks(), index); });
 }
 
 void CreditManager::serve_request(Replica& replica, const pb::CreditRequest& request) {
@@ -216,7 +230,7 @@ void CreditManager::serve_request(Replica& replica, const pb::CreditRequest& req
   write_statement(replicas_.get_space().state_credits(replica), reply);
   if (!replica.is_primary() && request.has_first_index() &&
       request.first_index() < kMaxVolumeSize / kChunkSize) {
-    list_free_chunks(id, request, reply);
+    list_free_chunks(replica, request, reply);
   }
   auto send_reply = scope_.wrap([this, id, message = std::move(message)] {
     Replica* flushed = replicas_.find_pairing(id, message.exchange_id());
@@ -239,6 +253,9 @@ void CreditManager::handle_reply(Replica& replica, Member& member, const pb::Cre
     member.known_rows.add_answer(
         reply.first_index(),
         {reply.row_masks().data(), static_cast<std::size_t>(reply.row_masks_size())});
+    member.trimmable_chunks.add_answer(
+        reply.first_index(),
+        {reply.trim_masks().data(), static_cast<std::size_t>(reply.trim_masks_size())});
   }
   if (const std::uint64_t credit_bytes = statement.credit_bytes.value_or(UINT64_MAX);
       credit_bytes < std::max(member.needed_bytes, get_target_bytes(replica, member))) {

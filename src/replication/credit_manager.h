@@ -54,7 +54,8 @@ class CreditManager {
   void send_request(Replica& replica, Member& member, pb::CreditRequest request);
   // On either member.
   void serve_request(Replica& replica, const pb::CreditRequest& request);
-  void list_free_chunks(PairId id, const pb::CreditRequest& request, pb::CreditReply& reply) const;
+  void list_free_chunks(const Replica& replica, const pb::CreditRequest& request,
+                        pb::CreditReply& reply) const;
   void handle_reply(Replica& replica, Member& member, const pb::CreditReply& reply);
   void schedule_retry(Replica& replica);
   void schedule_review(PairId id);

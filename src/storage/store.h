@@ -119,6 +119,7 @@ struct Reservation {
 struct UncommittedWrite {
   Sequence sequence;
   ByteRange range;
+  bool is_trim = false;  // False for a trim from a manifest of format 4 or earlier.
 };
 
 // What the store keeps about a replica besides its blocks. All of it survives a restart.
@@ -386,6 +387,9 @@ class Store {
   // write needs no credit. Only a revert, a copy or free_trimmed_rows() takes a row away.
   virtual void visit_head_rows(PairId id, ByteRange range,
                                absl::FunctionRef<void(std::uint64_t)> function) const = 0;
+  // Likewise for the chunks whose data is all in the origin. Only there a trim needs credit.
+  virtual void visit_origin_chunks(PairId id, ByteRange range,
+                                   absl::FunctionRef<void(std::uint64_t)> function) const = 0;
   // Frees the head's rows in `range` that have no data, hide none, and have a version of at most
   // `max_version`, which must be committed. They join the credit, and oldest_listable_sequence
   // rises to their highest version.

@@ -36,7 +36,7 @@ add_unit_bug_test(skip_startup_check server
                   NodeTest.OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers)
 add_unit_bug_test(trust_damaged_log server
                   UnverifiedReplicaTest.NeitherServesNorIsCopiedUntilItsPeerReturns)
-add_unit_bug_test(free_short_trim server CreditTest.ShortTrimIsDebitedAndLongTrimIsNot)
+add_unit_bug_test(catch_up_reads_trim server CreditTest.CatchUpSendsATrimAsZerosAlsoAfterARestart)
 add_unit_bug_test(debit_by_primary_pins server
                   PinCreditTest.WriteWaitsForTheRowThatOnlyTheMirrorWouldPin)
 add_unit_bug_test(keep_unshared_rows server PinCreditTest.NextSnapshotSharesTheWrittenRowsAgain)

@@ -42,8 +42,8 @@ Reservation decode_reservation(std::uint64_t word) {
   return reservation;
 }
 
-void append_write(StoredReplica& replica, ByteRange range) {
-  replica.uncommitted_writes.push_back({++replica.last_sequence, range});
+void append_write(StoredReplica& replica, ByteRange range, bool is_trim = false) {
+  replica.uncommitted_writes.push_back({++replica.last_sequence, range, is_trim});
 }
 
 void commit_writes(StoredReplica& replica, Sequence sequence) {
@@ -55,6 +55,11 @@ void commit_writes(StoredReplica& replica, Sequence sequence) {
 // The bytes that a manifest spends on a block index or a block count of `replica`.
 std::size_t get_block_index_size(const StoredReplica& replica) {
   return std::bit_width(replica.size / kBlockSize) / 8 + 1;
+}
+
+// The highest bit of a block count of `index_size` bytes, which no count needs, marks a trim.
+std::uint64_t get_trim_flag(std::size_t index_size) {
+  return std::uint64_t{1} << (8 * index_size - 1);
 }
 
 Status validate_range(const StoredReplica& replica, ByteRange range) {
@@ -167,16 +172,17 @@ std::uint64_t Catalog::compute_newly_pinned_bytes(ImageId id, ByteRange range) c
 
 std::uint64_t Catalog::compute_uncredited_bytes(PairId id, ByteRange range, bool is_trim) const {
   const CatalogEntry& replica = get_replica(id);
-  // A trim creates a row of the head only to hide the origin's.
-  if (replica.stored.head_limit == 0 ||
-      (is_trim && replica.lineage->get_origin().lineage == nullptr)) {
-    return 0;
-  }
+  if (replica.stored.head_limit == 0) return 0;
   const std::uint64_t credit_bytes = replica.stored.head_limit - replica.get_head_row_bytes();
   const ChunkRange chunks = find_chunks(range);
   std::uint64_t byte_count = (chunks.end - chunks.first) * kChunkSize;
   if (byte_count <= credit_bytes) return 0;
-  replica.lineage->visit_head_rows(chunks, [&](std::uint64_t) { byte_count -= kChunkSize; });
+  if (is_trim) {
+    byte_count = 0;
+    replica.lineage->visit_origin_chunks(chunks, [&](std::uint64_t) { byte_count += kChunkSize; });
+  } else {
+    replica.lineage->visit_head_rows(chunks, [&](std::uint64_t) { byte_count -= kChunkSize; });
+  }
   return byte_count - std::min(byte_count, credit_bytes);
 }
 
@@ -551,7 +557,7 @@ void Catalog::apply_image_record(CatalogEntry& replica, Record& record) {
         lineage.store_blocks(image.slot, update, record.sequence);
       });
     case RecordType::kWriteZeros:
-      append_write(stored, range);
+      append_write(stored, range, /*is_trim=*/true);
       return lineage.store_zeros(range, stored.size, record.sequence);
     case RecordType::kFreeChunk:
       if (range.offset >= stored.size) return;
@@ -663,7 +669,8 @@ EncodedCatalog Catalog::encode() const {
     const std::size_t index_size = get_block_index_size(replica.stored);
     for (const UncommittedWrite& write : replica.stored.uncommitted_writes) {
       append_integer(output, write.range.offset / kBlockSize, index_size);
-      append_integer(output, write.range.length / kBlockSize, index_size);
+      const std::uint64_t flag = write.is_trim ? get_trim_flag(index_size) : 0;
+      append_integer(output, write.range.length / kBlockSize | flag, index_size);
     }
     append_value(tail, replica.stored.oldest_listable_sequence);
     replica.bad_blocks.encode(tail);
@@ -700,7 +707,9 @@ bool Catalog::decode_head(Decoder& decoder) {
           !decoder.read_integer(block_count, index_size)) {
         return false;
       }
-      append_write(stored, {first_block * kBlockSize, block_count * kBlockSize});
+      const std::uint64_t flag = block_count & get_trim_flag(index_size);
+      append_write(stored, {first_block * kBlockSize, (block_count - flag) * kBlockSize},
+                   /*is_trim=*/flag != 0);
     }
     stored.oldest_listable_sequence = stored.last_sequence;  // Format 2 kept no trims.
   }

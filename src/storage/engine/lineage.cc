@@ -210,6 +210,30 @@ void Lineage::visit_head_rows(ChunkRange chunks,
   }
 }
 
+void Lineage::visit_data_chunks(ChunkRange chunks,
+                                absl::FunctionRef<void(std::uint32_t, const TopRow&)> function) {
+  while (true) {
+    std::uint32_t chunk_index = chunks.end;
+    for (const Lineage* lineage = this; lineage != nullptr; lineage = lineage->origin_.lineage) {
+      const auto entry = lineage->rows_.lower_bound({chunks.first});
+      if (entry != lineage->rows_.end())
+        chunk_index = std::min(chunk_index, entry->first.chunk_index);
+    }
+    if (chunk_index == chunks.end) return;
+    chunks.first = chunk_index + 1;
+    const TopRow top = find_top_row(kHeadSlot, chunk_index);
+    if (top.has_data) function(chunk_index, top);
+  }
+}
+
+void Lineage::visit_origin_chunks(ChunkRange chunks,
+                                  absl::FunctionRef<void(std::uint64_t)> function) {
+  if (origin_.lineage == nullptr) return;
+  visit_data_chunks(chunks, [&](std::uint32_t chunk_index, const TopRow& top) {
+    if (!top.is_own) function(chunk_index);
+  });
+}
+
 std::uint64_t Lineage::find_written_blocks(ImageSlot slot, std::uint32_t chunk_index) {
   std::uint64_t mask = 0;
   visit_rows(slot, chunk_index, [&](const Lineage&, RowIndex index) {
@@ -317,18 +341,7 @@ void Lineage::store_blocks(ImageSlot slot, const BlockUpdate& update, Sequence v
 void Lineage::store_zeros(ByteRange range, std::uint64_t head_size, Sequence version) {
   const ImageSlot slot = kHeadSlot;
   static const std::vector<Checksum> kZeroChecksums(kBlocksPerChunk, kZeroBlock);
-  for (std::uint64_t next = range.offset / kChunkSize; range.length > 0;) {
-    std::uint32_t chunk_index = kAllChunks.end;
-    for (const Lineage* lineage = this; lineage != nullptr; lineage = lineage->origin_.lineage) {
-      const auto entry = lineage->rows_.lower_bound({static_cast<std::uint32_t>(next)});
-      if (entry != lineage->rows_.end()) {
-        chunk_index = std::min(chunk_index, entry->first.chunk_index);
-      }
-    }
-    if (chunk_index * kChunkSize >= range.get_end()) return;
-    next = chunk_index + 1;
-    const TopRow top = find_top_row(slot, chunk_index);
-    if (!top.has_data) continue;
+  visit_data_chunks(find_chunks(range), [&](std::uint32_t chunk_index, const TopRow& top) {
     std::uint64_t mask = compute_block_mask(chunk_index, range);
     if (mask == compute_block_mask(chunk_index, {0, head_size})) mask = kAllBlocks;
     const bool keeps_data =
@@ -340,7 +353,7 @@ void Lineage::store_zeros(ByteRange range, std::uint64_t head_size, Sequence ver
       clear_row(index);
     }
     finish_change(slot, index, top);
-  }
+  });
 }
 
 void Lineage::free_chunk(ImageSlot slot, std::uint32_t chunk_index, Sequence version) {

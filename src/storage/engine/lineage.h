@@ -159,6 +159,8 @@ class Lineage {
 
   // Calls `function(chunk_index)` for each of `chunks` in which the head has a row.
   void visit_head_rows(ChunkRange chunks, absl::FunctionRef<void(std::uint64_t)> function) const;
+  // Likewise for those in which it has none, and the origin has data.
+  void visit_origin_chunks(ChunkRange chunks, absl::FunctionRef<void(std::uint64_t)> function);
 
   // Calls `function(lineage, row_index)` for the rows from which the image reads the chunk, newest
   // first, until it returns false.
@@ -269,6 +271,9 @@ class Lineage {
   // The number of that layer, for each layer that is not it.
   [[nodiscard]] absl::btree_map<std::uint32_t, std::uint32_t> map_redundant_layers() const;
   TopRow find_top_row(ImageSlot slot, std::uint32_t chunk_index);
+  // Calls `function(chunk_index, top_row)`, which may change that chunk, where the head has data.
+  void visit_data_chunks(ChunkRange chunks,
+                         absl::FunctionRef<void(std::uint32_t, const TopRow&)> function);
   // Returns a row that only this image reads, after recording the change of `mask` in it.
   RowIndex begin_change(ImageSlot slot, std::uint32_t chunk_index, const TopRow& top,
                         std::uint64_t mask, Sequence version);

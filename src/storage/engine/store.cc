@@ -254,6 +254,11 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     catalog_.get_replica(id).lineage->visit_head_rows(find_chunks(range), function);
   }
 
+  void visit_origin_chunks(PairId id, ByteRange range,
+                           absl::FunctionRef<void(std::uint64_t)> function) const override {
+    catalog_.get_replica(id).lineage->visit_origin_chunks(find_chunks(range), function);
+  }
+
   void free_trimmed_rows(PairId id, ByteRange range, Sequence max_version) override {
     submit_record({.type = RecordType::kFreeTrimmedRows,
                    .pair_id = id,

@@ -45,10 +45,25 @@ class CreditTest : public testing::Test, public ScriptedZone {
       ASSERT_TRUE(write_value(volume_, get_block(index), value)) << "index=" << index;
   }
 
+  static PendingWrite start_trim(AttachedVolume& volume, ByteRange range) {
+    auto result = std::make_shared<PendingWrite::element_type>();
+    volume.write_zeros(range, [result](const Status& status) { *result = status; });
+    return result;
+  }
+
   void restart_server(std::size_t index) {
     kill_server(index);
     start_server(index);
     world.run_for(2s);
+  }
+
+  void create_snapshot(std::uint64_t id) {
+    config.add_operations()->mutable_snapshot()->set_snapshot_id(id);
+    publish_config({0, 1});
+    ASSERT_TRUE(
+        world.run_until([&] { return get_store(1).list_snapshots(kVolumeId).size() == id; }, 5s));
+    config.clear_operations();
+    publish_config({0, 1});
   }
 
   // Replaces the mirror by node 2.
@@ -190,23 +205,36 @@ TEST_F(CreditTest, PrimaryReturnsCreditOnlyAfterItHasLoggedItsForwardedWrites) {
   EXPECT_LE(get_credit(0).value_or(kThinSize), 2 * kMiB);
 }
 
-// A catch-up would send the trim with the later write's data, and so with all of its chunks.
-TEST_F(CreditTest, ShortTrimIsDebitedAndLongTrimIsNot) {
+TEST_P(FullDiskCreditTest, TrimOfAnyLengthNeedsNoCredit) {
+  write_chunks(0, 1, 'a');
+  world.run_for(4s);
+  fill_disk(GetParam());
+  write_chunks(100, *get_credit(GetParam()) / kChunkSize, 'a');
+  const PendingWrite long_trim = start_trim(volume_, {8 * kMiB, 8 * kMiB});
+  const PendingWrite short_trim = start_trim(volume_, {kBlockSize, kMiB});
+  world.run_for(2s);
+  EXPECT_EQ(*long_trim, Status());
+  EXPECT_EQ(*short_trim, Status());
+  expect_no_uncredited_write(1);
+}
+
+// The trim's present content includes the later write, and would take a row in all of its chunks.
+TEST_F(CreditTest, CatchUpSendsATrimAsZerosAlsoAfterARestart) {
   write_chunks(0, 1, 'a');
   world.run_for(4s);
   fill_disk(1);
   write_chunks(100, *get_credit(1) / kChunkSize, 'a');
-  std::optional<Status> long_trim;
-  std::optional<Status> short_trim;
-  volume_.write_zeros({8 * kMiB, 8 * kMiB}, [&](const Status& status) { long_trim = status; });
-  volume_.write_zeros({kMiB + kBlockSize, kMiB},
-                      [&](const Status& status) { short_trim = status; });
+  write_chunks(0, 1, 'a');
+  strand_write([&] { start_trim(volume_, {kBlockSize, kMiB}); });
+  get_node(0).get_replicas().append_write(*find_replica(0), {kBlockSize, kBlockSize},
+                                          Buffer::copy_from(std::string(kBlockSize, 'b')));
+  const Sequence sequence = find_replica(0)->get_stored().last_sequence;
   world.run_for(2s);
-  EXPECT_EQ(long_trim, Status());
-  EXPECT_EQ(short_trim, std::nullopt);
-  get_store(1).delete_replica(kFillerId);
-  world.run_for(2s);
-  EXPECT_EQ(short_trim, Status());
+  restart_server(0);
+  world.get_fabric().heal();
+  EXPECT_TRUE(world.run_until(
+      [&] { return find_replica(1)->get_stored().last_sequence >= sequence; }, 20s));
+  expect_no_uncredited_write(1);
 }
 
 TEST_F(CreditTest, NewMirrorWithoutTheRowsOfTrimmedChunksIsDebitedForThem) {
@@ -268,14 +296,6 @@ class PinCreditTest : public CreditTest {
  protected:
   void SetUp() override { write_chunks(0, 40, 'a'); }
 
-  void create_snapshot(std::uint64_t id) {
-    config.add_operations()->mutable_snapshot()->set_snapshot_id(id);
-    publish_config({0, 1});
-    ASSERT_TRUE(
-        world.run_until([&] { return get_store(1).list_snapshots(kVolumeId).size() == id; }, 5s));
-    config.clear_operations();
-    publish_config({0, 1});
-  }
   void take_free_space(std::size_t index) {
     pb::ReplicaRecord record;
     record.mutable_config()->set_volume_id(kFillerId);
@@ -465,6 +485,45 @@ TEST_P(FullDiskCreditTest, TrimmedRowsAreFreedForOtherChunks) {
   EXPECT_EQ(read_value(volume_, get_block(20)), 'a');
   expect_no_uncredited_write(1);
 }
+
+class CloneCreditTest : public FullDiskCreditTest {
+ protected:
+  static constexpr PairId kCloneId{9};
+
+  // The clone's origin has data in the first 40 chunks.
+  void SetUp() override {
+    write_chunks(0, 40, 'a');
+    create_snapshot(1);
+    const pb::HeldSnapshot* snapshot =
+        get_node(0).get_replicas().get_snapshots().find_snapshot({kVolumeId, SnapshotId(1)});
+    config.set_volume_id(kCloneId);
+    config.mutable_origin()->set_cut_id(snapshot->cut_id());
+    publish_config({0, 1});
+    world.run_for(4s);
+  }
+};
+
+TEST_P(CloneCreditTest, TrimNeedsCreditOnlyForTheDataOfTheOrigin) {
+  AttachedVolume& clone = open_client();
+  fill_disk(GetParam());
+  const std::uint64_t first_index = 40 - *get_store(GetParam()).get_credit(kCloneId) / kChunkSize;
+  const ByteRange range{first_index * kChunkSize, kThinSize - first_index * kChunkSize};
+  for (int i = 0; i < 2; ++i) {
+    const PendingWrite trim = start_trim(clone, range);
+    world.run_for(4s);
+    EXPECT_EQ(*trim, Status()) << "i=" << i;
+  }
+  const PendingWrite trim = start_trim(clone, {0, kThinSize});
+  world.run_for(2s);
+  EXPECT_FALSE(trim->has_value());
+  get_store(GetParam()).delete_replica(kFillerId);
+  world.run_for(2s);
+  EXPECT_EQ(*trim, Status());
+  EXPECT_EQ(read_value(clone, get_block(0)), 0);
+  expect_no_uncredited_write(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(EitherMember, CloneCreditTest, testing::Values(0, 1));
 
 TEST_F(CreditTest, StandbyThatMissedATrimWhoseRowsAreFreedLosesItsData) {
   write_chunks(0, 40, 'a');

@@ -81,6 +81,16 @@ TEST_F(SnapshotTest, ChunksWithoutDataAreNotHeld) {
   EXPECT_EQ(store_->compute_snapshot_sizes(kSource).held_bytes, 5 * kChunkSize);
 }
 
+TEST_F(SnapshotTest, UncommittedTrimKeepsItsFlagInACheckpoint) {
+  store_->write_zeros(kSource, kSourceBlocks);
+  store_.write(kSource, 0, {2});
+  restart_from_checkpoint();
+  const auto& writes = store_->find_replica(kSource)->uncommitted_writes;
+  EXPECT_EQ(writes.at(8).range, kSourceBlocks);
+  EXPECT_TRUE(writes.at(8).is_trim);
+  EXPECT_FALSE(writes.at(9).is_trim);
+}
+
 TEST_F(SnapshotTest, FetchedSnapshotHoldsEachChunkOnce) {
   const ImageId id = make_snapshot_id(1);
   ASSERT_TRUE(
