@@ -115,6 +115,7 @@ struct PairCredits {
     Sequence reclaimed_sequence = {};
     Time reclaimed_at = Time::min();
     std::optional<std::uint64_t> reclaim_index = {};  // No value once the pass has ended.
+    bool is_freeing_rows = false;                     // Until a step is answered.
   };
 
   Member& get_member(bool is_mirror, bool is_for_pins = false) {

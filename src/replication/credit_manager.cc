@@ -40,6 +40,13 @@ std::uint64_t compute_missing_row_bytes(const Store& store, PairId id, ByteRange
   return byte_count;
 }
 
+// The snapshot sizes count the rows with data, except those that only deleted snapshots keep.
+bool may_have_empty_rows(const Store& store, PairId id) {
+  const SnapshotSizes sizes = store.compute_snapshot_sizes(id);
+  return store.get_head_row_bytes(id) + store.get_pinned_bytes(id) >
+         sizes.held_bytes + sizes.unshared_bytes;
+}
+
 }  // namespace
 
 // A trim creates rows only to hide the data of a clone's origin.
@@ -66,6 +73,12 @@ std::uint64_t CreditManager::compute_debit(const Replica& replica, const Member&
 
 bool CreditManager::can_write(Replica& replica, ByteRange range, bool is_trim) {
   PairCredits& credits = replica.get_progress().credits;
+  // A crash would bring a freed row back, and if that is shared, the write would need a pin credit.
+  if (credits.get_member(/*is_mirror=*/false).is_freeing_rows &&
+      store_.may_pin_rows(replica.get_id()) && !is_bug_injected("write_before_freed_rows_flush") &&
+      compute_missing_row_bytes(store_, replica.get_id(), range) > 0) {
+    return false;
+  }
   bool has_credits = true;
   for (Member& member : credits.members) {
     const std::uint64_t usable_bytes = member.account.get_usable_bytes();
@@ -152,6 +165,7 @@ void CreditManager::send_request(Replica& replica, Member& member, pb::CreditReq
   member.account.begin_request(request.may_shrink() ? std::optional(request.target_bytes())
                                                     : std::nullopt);
   member.needed_bytes = request.needed_bytes();
+  member.is_freeing_rows = request.freed_trim_sequence() != 0;
   request.set_is_for_pins(member.is_for_pins);
   if (!member.is_mirror) {
     if (replica.get_progress().forwarded_writes.empty() ||
@@ -264,6 +278,7 @@ void CreditManager::handle_reply(Replica& replica, Member& member, const pb::Cre
     // A trim, or the deletion of a snapshot, may end the sharing that the write waits for.
     member.repeats_queries = member.is_for_pins && credit_bytes < member.needed_bytes;
   }
+  member.is_freeing_rows = false;
   if (member.reclaim_index) schedule_reclaim_step(replica, member, kReclaimStepDelay);
   ++generation_;
   replicas_.notify_change(replica.get_id());
@@ -314,11 +329,7 @@ void CreditManager::request_reclaims() {
   reclaim_timer_.start(kReviewInterval, [this] { request_reclaims(); });
   if (!replicas_.get_space().is_room_below(kReclaimRoomPercent)) return;
   for (auto& [id, replica] : replicas_.get_replicas()) {
-    // A clone's stored bytes include its origin's.
-    if (!replica.is_paired() || (store_.get_head_row_bytes(id) <= store_.get_stored_bytes(id) &&
-                                 !replica.get_config().has_origin())) {
-      continue;
-    }
+    if (!replica.is_paired() || !may_have_empty_rows(store_, id)) continue;
     if (replica.is_primary()) {
       begin_reclaim(replica, replica.get_progress().credits.get_member(/*is_mirror=*/false));
       continue;

@@ -390,9 +390,9 @@ class Store {
   // Likewise for the chunks whose data is all in the origin. Only there a trim needs credit.
   virtual void visit_origin_chunks(PairId id, ByteRange range,
                                    absl::FunctionRef<void(std::uint64_t)> function) const = 0;
-  // Frees the head's rows in `range` that have no data, hide none, and have a version of at most
-  // `max_version`, which must be committed. They join the credit, and oldest_listable_sequence
-  // rises to their highest version.
+  // Frees the replica's rows in `range` that have no data, hide none, and have a version of at most
+  // `max_version`, which must be committed. Those of the head join the credit. An image that is
+  // left without a row in a chunk raises its oldest_listable_sequence to that row's version.
   virtual void free_trimmed_rows(PairId id, ByteRange range, Sequence max_version) = 0;
   // An upper bound on the physical space that a write, trim or install of `range` takes beyond the
   // credit and compute_newly_pinned_bytes(). The reservation then grows by itself.

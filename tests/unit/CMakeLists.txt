@@ -44,6 +44,8 @@ add_unit_bug_test(volatile_pin_credit server
                   PinCreditTest.RestartedMirrorKeepsTheSpaceForTheWriteThatItMissed)
 add_unit_bug_test(keep_reclaimed_rows server
                   EitherMember/FullDiskCreditTest.TrimmedRowsAreFreedForOtherChunks/1)
+add_unit_bug_test(write_before_freed_rows_flush server
+                  CreditTest.WriteToAFreedSharedRowWaitsUntilThePrimaryHasFlushedThat)
 add_unit_bug_test(debit_by_primary_rows server
                   CreditTest.NewMirrorWithoutTheRowsOfTrimmedChunksIsDebitedForThem)
 add_unit_bug_test(read_forwarded_write server

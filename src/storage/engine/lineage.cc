@@ -369,24 +369,53 @@ void Lineage::free_chunk(ImageSlot slot, std::uint32_t chunk_index, Sequence ver
 }
 
 Sequence Lineage::free_trimmed_rows(ChunkRange chunks, Sequence max_version) {
-  std::vector<std::uint32_t> chunk_indexes;
-  visit_head_rows(chunks, [&](std::uint64_t index) { chunk_indexes.push_back(index); });
   Sequence highest_version;
-  for (const std::uint32_t chunk_index : chunk_indexes) {
-    const TopRow top = find_top_row(kHeadSlot, chunk_index);
-    const Sequence version = table_.get_row(*top.index).version;
-    if (top.has_data || !top.is_exclusive || version > max_version ||
-        list_chunk_rows(chunk_index).size() > 1 ||
-        (origin_.lineage != nullptr &&
-         origin_.lineage->find_top_row(origin_.slot, chunk_index).index)) {
+  while (true) {
+    const auto entry = rows_.lower_bound({chunks.first});
+    if (entry == rows_.end() || entry->first.chunk_index >= chunks.end) return highest_version;
+    const std::uint32_t chunk_index = entry->first.chunk_index;
+    chunks.first = chunk_index + 1;
+    highest_version = std::max(highest_version, free_empty_rows(chunk_index, max_version));
+  }
+}
+
+// An empty row that is the oldest for its viewers reads like no row, however many they are.
+Sequence Lineage::free_empty_rows(std::uint32_t chunk_index, Sequence max_version) {
+  if (origin_.lineage != nullptr &&
+      origin_.lineage->find_top_row(origin_.slot, chunk_index).has_data) {
+    return {};
+  }
+  ImageSet kept_viewers;
+  const auto has_kept_row = [&](ImageRank rank) {
+    return kept_viewers.count_missing(ImageRange::make_single(rank)) == 0;
+  };
+  std::vector<std::pair<ImageRange, Sequence>> freed_rows;
+  ChunkRows rows = list_chunk_rows(chunk_index);
+  std::ranges::reverse(rows);
+  for (const ChunkRow& row : rows) {
+    const ImageRange viewers = get_layer(row.key.layer_number).viewers;
+    const Row& content = table_.get_row(row.index);
+    if (viewers.is_empty()) continue;
+    if (content.written_mask != 0 || content.version > max_version || has_kept_row(viewers.first)) {
+      kept_viewers.add_range(viewers);
       continue;
     }
-    highest_version = std::max(highest_version, version);
-    watched_chunks.erase(chunk_index);
-    free_row(chunk_index, *top.index);
-    --images_.at(kHeadSlot).counts.row_chunk_count;
+    freed_rows.emplace_back(viewers, content.version);
+    free_row(chunk_index, row.index);
   }
-  return highest_version;
+  Sequence head_version;
+  if (freed_rows.empty()) return head_version;
+  watched_chunks.erase(chunk_index);
+  for (auto& [slot, image] : images_) {
+    const ImageRank rank = ranks_[slot];
+    const auto top = std::find_if(freed_rows.rbegin(), freed_rows.rend(),
+                                  [&](const auto& row) { return row.first.contains(rank); });
+    if (top == freed_rows.rend() || has_kept_row(rank)) continue;
+    --image.counts.row_chunk_count;
+    Sequence& version = slot == kHeadSlot ? head_version : image.snapshot.oldest_listable_sequence;
+    version = std::max(version, top->second);
+  }
+  return head_version;
 }
 
 void Lineage::repair_blocks(ImageSlot slot, const BlockUpdate& update) {

@@ -205,7 +205,7 @@ class Lineage {
   void store_blocks(ImageSlot slot, const BlockUpdate& update, Sequence version);
   void store_zeros(ByteRange range, std::uint64_t head_size, Sequence version);
   void free_chunk(ImageSlot slot, std::uint32_t chunk_index, Sequence version);
-  // See Store::free_trimmed_rows(). Returns the highest version of the rows that it has freed.
+  // See Store::free_trimmed_rows(). Returns the highest version that the head no longer lists.
   Sequence free_trimmed_rows(ChunkRange chunks, Sequence max_version);
   // Replaces blocks in the rows that hold them, and so for all images that share them.
   void repair_blocks(ImageSlot slot, const BlockUpdate& update);
@@ -274,6 +274,7 @@ class Lineage {
   // Calls `function(chunk_index, top_row)`, which may change that chunk, where the head has data.
   void visit_data_chunks(ChunkRange chunks,
                          absl::FunctionRef<void(std::uint32_t, const TopRow&)> function);
+  Sequence free_empty_rows(std::uint32_t chunk_index, Sequence max_version);
   // Returns a row that only this image reads, after recording the change of `mask` in it.
   RowIndex begin_change(ImageSlot slot, std::uint32_t chunk_index, const TopRow& top,
                         std::uint64_t mask, Sequence version);

@@ -486,6 +486,47 @@ TEST_P(FullDiskCreditTest, TrimmedRowsAreFreedForOtherChunks) {
   expect_no_uncredited_write(1);
 }
 
+TEST_P(FullDiskCreditTest, TrimmedRowsThatSnapshotsSeeAreFreed) {
+  write_chunks(0, 40, 'a');
+  start_trim(volume_, {0, 20 * kChunkSize});
+  world.run_for(4s);
+  create_snapshot(1);
+  create_snapshot(2);
+  fill_disk(GetParam());
+  write_chunks(100, 20 + *get_credit(GetParam()) / kChunkSize, 'b');
+  expect_no_uncredited_write(1);
+}
+
+TEST_P(FullDiskCreditTest, TrimmedRowsThatOnlyASnapshotSeesAreFreed) {
+  write_chunks(0, 20, 'a');
+  start_trim(volume_, {0, 20 * kChunkSize});
+  world.run_for(1s);
+  create_snapshot(1);
+  write_chunks(0, 20, 'b');
+  ASSERT_EQ(get_store(GetParam()).get_pinned_bytes(), 20 * kChunkSize);
+  fill_disk(GetParam());
+  world.run_for(4s);
+  EXPECT_EQ(get_store(GetParam()).get_pinned_bytes(), 0);
+}
+
+TEST_F(CreditTest, WriteToAFreedSharedRowWaitsUntilThePrimaryHasFlushedThat) {
+  write_chunks(0, 40, 'a');
+  start_trim(volume_, {0, 20 * kChunkSize});
+  world.run_for(4s);
+  create_snapshot(1);
+  fill_disk(0);
+  ASSERT_TRUE(world.run_until(
+      [&] { return get_store(0).get_head_row_bytes(kVolumeId) == 20 * kChunkSize; }, 4s));
+  servers[0].medium->get_options().is_hung = true;
+  const Sequence sequence = find_replica(1)->get_stored().last_sequence;
+  const PendingWrite write = start_write(volume_, get_block(0), 'b');
+  world.run_for(100ms);
+  EXPECT_EQ(find_replica(1)->get_stored().last_sequence, sequence);
+  servers[0].medium->get_options().is_hung = false;
+  world.run_for(1s);
+  EXPECT_EQ(*write, Status());
+}
+
 class CloneCreditTest : public FullDiskCreditTest {
  protected:
   static constexpr PairId kCloneId{9};

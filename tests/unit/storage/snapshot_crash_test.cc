@@ -337,6 +337,7 @@ class SnapshotWorkload {
     if (choice < 21 && id.snapshot_id != 0) return create_replica(model, id);
     if (choice < 24 && is_snapshot) return revert_replica(model, id);
     if (choice < 40 && (is_snapshot || choice == 39)) return delete_image(model, id);
+    if (choice >= 96) return free_trimmed_rows(model, id.pair_id);
     const bool is_copied = is_snapshot && model[id]->versions.empty() && !model[id]->has_clone;
     change_blocks(model, is_copied ? id : id.pair_id);
   }
@@ -399,6 +400,22 @@ class SnapshotWorkload {
     ModelImage& head = modify_image(model, id.pair_id, *model[id.pair_id]);
     head.blocks = model[id]->blocks;
     std::ranges::fill(head.versions, ++head.snapshot.sequence);
+  }
+
+  // It changes no content. check_changes() verifies the new oldest listable sequence numbers.
+  void free_trimmed_rows(Images& model, PairId id) {
+    const Sequence sequence = store_->find_replica(id)->last_sequence;
+    const std::uint64_t free_bytes = store_->get_free_bytes();
+    store_->commit(id, sequence);
+    store_->free_trimmed_rows(id, get_range(id), Sequence(random_.draw_below(sequence + 1)));
+    require(store_->get_free_bytes() >= free_bytes, "freeing trimmed rows took space");
+    std::uint64_t row_bytes = 0;
+    store_->visit_head_rows(id, get_range(id), [&](std::uint64_t) { row_bytes += kChunkSize; });
+    require(row_bytes == store_->get_head_row_bytes(id), "wrong count of the head's rows");
+    for (const StoredSnapshot& snapshot : store_->list_snapshots(id)) {
+      modify_image(model, {id, snapshot.id}, *model[{id, snapshot.id}])
+          .snapshot.oldest_listable_sequence = snapshot.oldest_listable_sequence;
+    }
   }
 
   void delete_image(Images& model, ImageId id) {

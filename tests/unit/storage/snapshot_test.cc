@@ -81,6 +81,38 @@ TEST_F(SnapshotTest, ChunksWithoutDataAreNotHeld) {
   EXPECT_EQ(store_->compute_snapshot_sizes(kSource).held_bytes, 5 * kChunkSize);
 }
 
+TEST_F(SnapshotTest, TrimmedRowsThatSnapshotsSeeAreFreedUnlessTheyHideData) {
+  const auto free_trimmed_rows = [this] {
+    const Sequence sequence = store_->find_replica(kSource)->last_sequence;
+    store_->commit(kSource, sequence);
+    store_->free_trimmed_rows(kSource, kSourceBlocks, sequence);
+  };
+  store_->write_zeros(kSource, {0, 2 * kChunkSize});  // The sequence number 9.
+  create_snapshot(1);
+  store_->write_zeros(kSource, {2 * kChunkSize, kChunkSize});  // 11.
+  create_snapshot(2);
+  store_.write(kSource, 0, {2});
+  free_trimmed_rows();
+  restart_from_checkpoint();
+  EXPECT_EQ(store_->get_head_row_bytes(kSource), 7 * kChunkSize);
+  EXPECT_EQ(store_->get_pinned_bytes(), kChunkSize);
+  EXPECT_EQ(store_->find_replica(kSource)->oldest_listable_sequence, 9);
+  EXPECT_EQ(store_->find_snapshot(make_snapshot_id(1))->oldest_listable_sequence, 9);
+  EXPECT_EQ(store_.read(make_snapshot_id(1), 2 * kChunkSize, 1), Tags{1});
+  EXPECT_EQ(store_.read(make_snapshot_id(2), 2 * kChunkSize, 1), Tags{0});
+  // An incremental backup still finds the trim.
+  EXPECT_EQ(list_different_ranges(make_snapshot_id(2), make_snapshot_id(1)),
+            (std::vector<ByteRange>{{2 * kChunkSize, kChunkSize}}));
+
+  store_->delete_snapshot(make_snapshot_id(1));
+  store_.run_until_idle();
+  free_trimmed_rows();
+  EXPECT_EQ(store_->get_head_row_bytes(kSource), 6 * kChunkSize);
+  EXPECT_EQ(store_->find_snapshot(make_snapshot_id(2))->oldest_listable_sequence, 11);
+  ASSERT_TRUE(store_->revert_replica(make_snapshot_id(2)).ok());
+  EXPECT_EQ(store_->get_head_row_bytes(kSource), 5 * kChunkSize);
+}
+
 TEST_F(SnapshotTest, UncommittedTrimKeepsItsFlagInACheckpoint) {
   store_->write_zeros(kSource, kSourceBlocks);
   store_.write(kSource, 0, {2});
