@@ -93,7 +93,9 @@ bool may_overcommit(const Task& task, const Node& node) {
 bool can_store(const Task& task, const Node& node) {
   const Candidate* candidate = node.find_candidate(task.pair_id);
   return (candidate != nullptr && !candidate->is_standby) ||
-         node.space.can_store(task.size_bytes, task.stored_bytes, /*can_wait=*/!task.is_degraded());
+         node.space.can_store(task.get_occupied_bytes(),
+                              task.stored_bytes + task.get_snapshot_bytes(),
+                              /*can_wait=*/!task.is_degraded());
 }
 
 std::uint64_t get_thin_bytes(const Task& task) {
@@ -104,7 +106,7 @@ bool has_room(const Task& task, const Node& node) {
   // StandbyPlanner has found the room for its data.
   if (task.is_standby() && !task.rules.has_reserved_standby() && node.space.can_overcommit())
     return true;
-  return (node.get_room_for(task.pair_id) >= task.size_bytes && can_store(task, node)) ||
+  return (node.get_room_for(task.pair_id) >= task.get_occupied_bytes() && can_store(task, node)) ||
          (may_overcommit(task, node) && node.space.get_thin_room_bytes() >= task.stored_bytes);
 }
 
@@ -614,11 +616,8 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
       return replica != nullptr &&
              node.keeps_snapshot_room(task.pair_id, replica->get_occupied_bytes());
     }
-    case MoveReason::kResize: {
-      const ReportedReplica* replica = replaced.find_replica(task.pair_id);
-      return replica == nullptr || replica->pinned_bytes == 0 ||
-             node.get_room_for(task.pair_id) >= task.size_bytes + replica->pinned_bytes;
-    }
+    case MoveReason::kOvercommit:
+      return is_unloading_target(replaced, source, node);
     case MoveReason::kRequested:
       return node.server != replaced.server;
     default:
@@ -683,7 +682,7 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
            static_cast<double>(limits_->node_caps[node.index]);
   };
   const std::optional<NodeIndex> target =
-      selector_.select_node(is_thin ? 0 : task.size_bytes, {&source}, affinity, get_load);
+      selector_.select_node(is_thin ? 0 : task.get_occupied_bytes(), {&source}, affinity, get_load);
   if (!target || zone_.get_node(*target).get_health() != NodeHealth::kHealthy) {
     if (const Node* slow = find_prepared_target(task, route, affinity, now, NodeHealth::kSlow))
       return assign_prepared_target(task, route, *slow, now);

@@ -16,6 +16,11 @@ bool is_spread_target(const ZoneMap& zone, const ReportedReplica& replica, const
              replica.get_occupied_bytes() + zone.get_gathering_margin(target);
 }
 
+bool is_unloading_target(const Node& replaced, const Node& peer, const Node& target) {
+  return target.get_distance(peer) >= replaced.get_distance(peer) ||
+         replaced.space.get_room_shortage(kLowRoomPercent) > 0;
+}
+
 std::size_t DomainSpreader::spread_pairs(const Node& node, Time now) {
   if (node.domain == kNoDomain || !node.is_in_service()) return 0;
   std::size_t move_count = 0;

@@ -27,4 +27,8 @@ class DomainSpreader {
 // Whether `target` may take `replica` out of the domain that it shares with its peer.
 bool is_spread_target(const ZoneMap& zone, const ReportedReplica& replica, const Node& target);
 
+// Whether a move off the overcommitted disk of `replaced` may pair `target` with `peer`. It gives
+// up the pair's spread only if that disk is about to fill up.
+bool is_unloading_target(const Node& replaced, const Node& peer, const Node& target);
+
 }  // namespace bulkhead::placement

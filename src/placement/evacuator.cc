@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/saturating.h"
+#include "placement/domain_spreader.h"
 
 namespace bulkhead::placement {
 namespace {
@@ -211,6 +212,7 @@ std::vector<const ReportedReplica*> Evacuator::list_leaving_replicas(
       const Node& target = zone_.get_node(index);
       return target.is_in_service() && index != node.index &&
              !target.shares_rack(zone_.get_node(replica.peer)) &&
+             is_unloading_target(node, zone_.get_node(replica.peer), target) &&
              target.get_room_for(replica.pair_id) >= replica.get_occupied_bytes() &&
              target.space.can_store(replica.size_bytes, replica.stored_bytes + replica.pinned_bytes,
                                     /*can_wait=*/true);
@@ -238,7 +240,7 @@ void Evacuator::end_overcommitments(Time now) {
   // Until its next inventory, a disk counts a replica that has left as a member.
   absl::erase_if(unloading_times_,
                  [&](const auto& entry) { return now - entry.second > kInventoryTimeout; });
-  const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes(2);
+  const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes(2, Distance::kSeparate);
   for (const Node& node : zone_.get_nodes()) {
     Excess excess = compute_excess(node);
     if (excess.is_empty() || unloading_times_.contains(get_first_pool_node(node.index))) continue;
@@ -272,7 +274,7 @@ void Evacuator::make_room(Time now) {
     Task* task = queue_.find_task(pair_id);
     if (continue_clearing(pair_id, clearing, leaving_bytes[get_first_pool_node(clearing.node)],
                           now)) {
-      cleared_bytes += subtract_saturating(task->size_bytes,
+      cleared_bytes += subtract_saturating(task->get_occupied_bytes(),
                                            zone_.get_node(clearing.node).space.get_free_bytes());
       ++entry;
       continue;
@@ -339,7 +341,7 @@ void Evacuator::gather_spare(Time now) {
 std::size_t Evacuator::start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now) {
   // Moves only gather free space. If the zone as a whole lacks it, they would waste the budget.
   const double reserve = task.priority <= Priority::kWriter ? 0 : policy_.writer_reserve;
-  if (!zone_.has_room(cleared_bytes + task.size_bytes, reserve)) return 0;
+  if (!zone_.has_room(cleared_bytes + task.get_occupied_bytes(), reserve)) return 0;
   const Node& source = zone_.get_node(task.route.source);
   const Affinity affinity(zone_, queue_, policy_, task.pair_id, task.rules);
   std::vector<Node*> nodes;
@@ -350,7 +352,7 @@ std::size_t Evacuator::start_clearing(Task& task, std::uint64_t& cleared_bytes, 
       continue;
     }
     if (task.priority > Priority::kWriter && affinity.shares_server(node)) continue;
-    if (free_bytes >= task.size_bytes) return 0;
+    if (free_bytes >= task.get_occupied_bytes()) return 0;
     nodes.push_back(&node);
     if (nodes.size() == kMaxInspectedCount) break;
   }
@@ -360,7 +362,7 @@ std::size_t Evacuator::start_clearing(Task& task, std::uint64_t& cleared_bytes, 
   std::size_t examined_count = 0;
   for (Node* node : nodes) {
     examined_count += node->replicas.size();
-    const std::uint64_t missing_bytes = task.size_bytes - node->space.get_free_bytes();
+    const std::uint64_t missing_bytes = task.get_occupied_bytes() - node->space.get_free_bytes();
     if (select_replicas(*node, missing_bytes, MoveReason::kMakeRoom).empty()) continue;
     cleared_bytes += missing_bytes;
     task.cleared_target = node->index;
@@ -381,7 +383,7 @@ bool Evacuator::continue_clearing(PairId pair_id, Clearing& clearing, std::uint6
     return false;
   }
   const std::uint64_t missing_bytes =
-      subtract_saturating(task->size_bytes, node.space.get_free_bytes());
+      subtract_saturating(task->get_occupied_bytes(), node.space.get_free_bytes());
   if (leaving_bytes > 0 || (missing_bytes == 0 && !task->blocked_until)) {
     clearing.progressed_at = now;
   }

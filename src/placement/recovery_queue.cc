@@ -104,8 +104,8 @@ void RecoveryQueue::block_task(Task& task, Priority priority, WaitReason reason,
   task.wait_reason = reason;
   blocked_.emplace(std::pair(until, task.pair_id), &task);
   if (reason == WaitReason::kNoSpace && !task.cleared_target) {
-    task.links.missing_space = task.size_bytes;
-    without_space_.emplace(std::tuple(priority, task.size_bytes, task.pair_id), &task);
+    task.links.missing_space = task.get_occupied_bytes();
+    without_space_.emplace(std::tuple(priority, task.get_occupied_bytes(), task.pair_id), &task);
   }
   add_demand(task);
 }

@@ -173,6 +173,7 @@ struct Task {
   PairRules rules;
   std::uint64_t size_bytes = 0;
   std::uint64_t stored_bytes = 0;
+  std::uint64_t pinned_bytes = 0;  // By the snapshots of a moving replica.
   std::uint64_t last_sequence = 0;
   Time degraded_at;  // Or when the move was requested.
   absl::InlinedVector<Survivor, 2> survivors;
@@ -208,7 +209,15 @@ struct Task {
   void follow_replica(const ReportedReplica& replica) {
     size_bytes = std::max(replica.size_bytes, move->final_size_bytes);
     stored_bytes = replica.stored_bytes;
+    pinned_bytes = replica.pinned_bytes;
     last_sequence = replica.last_sequence;
+  }
+  // Only the target of a move needs room for the snapshots too.
+  [[nodiscard]] std::uint64_t get_snapshot_bytes() const {
+    return is_degraded() || is_standby() ? 0 : pinned_bytes;
+  }
+  [[nodiscard]] std::uint64_t get_occupied_bytes() const {
+    return size_bytes + get_snapshot_bytes();
   }
   [[nodiscard]] std::uint64_t estimate_missing_bytes(const Node& target) const {
     return target.estimate_missing_bytes(pair_id, stored_bytes, last_sequence);

@@ -447,6 +447,9 @@ bool TaskTracker::add_move(const ReportedReplica& replica, const Move& move, Tim
   task.degraded_at = now;
   task.move = move;
   task.follow_replica(replica);
+  // The member that leaves may lack snapshots of the source.
+  if (const ReportedReplica* source = zone_.get_node(move.source).find_replica(replica.pair_id))
+    task.pinned_bytes = source->pinned_bytes;
   update_task(task, now);
   return true;
 }
@@ -473,7 +476,7 @@ void TaskTracker::assign_copy(Task& task, const Assignment& assignment, Time now
   // An unreserved standby holds none of the space that a move needs.
   if (reserves_space && (candidate == nullptr || (candidate->is_standby && !task.is_degraded()))) {
     zone_.reserve_space(
-        target, task.pair_id, task.size_bytes, now,
+        target, task.pair_id, task.get_occupied_bytes(), now,
         task.is_standby() ? SpaceAccount::Purpose::kStandby : SpaceAccount::Purpose::kMember);
   }
 }

@@ -241,7 +241,11 @@ void SnapshotManager::start_fetches() {
     Goal& goal = found->second;
     const std::vector<const pb::HeldSnapshot*> missing = list_missing(id, goal);
     const std::vector<pb::Member> holders = list_holders(id, goal);
-    if (missing.empty() || holders.empty()) continue;
+    if (holders.empty()) continue;
+    if (missing.empty()) {
+      replicas_.get_space().get_pins().expect_snapshots(id, 0);
+      continue;
+    }
     const pb::Member& holder = holders[goal.attempt_number % holders.size()];
     std::optional<Epoch> former_member_epoch;
     if (const Replica* replica = replicas_.find_replica(id)) {

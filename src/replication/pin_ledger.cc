@@ -57,4 +57,24 @@ void PinLedger::forget_replica(PairId id) {
   store_.set_pin_credit(std::min(store_.get_pin_credit(), total_bytes_));
 }
 
+void PinLedger::expect_snapshots(PairId id, std::uint64_t byte_count) {
+  absl::erase_if(expected_pinned_bytes_, [&](const auto& entry) {
+    return entry.first == id || replicas_.find_replica(entry.first) == nullptr;
+  });
+  if (byte_count > 0) expected_pinned_bytes_[id] = byte_count;
+}
+
+std::uint64_t PinLedger::compute_expected_bytes(PairId ignored_id) const {
+  std::uint64_t total_bytes = 0;
+  for (const auto& [id, byte_count] : expected_pinned_bytes_) {
+    const Replica* replica = replicas_.find_replica(id);
+    if (id == ignored_id || replica == nullptr || replica->is_former_member() ||
+        replica->is_cached() || replica->is_standby()) {
+      continue;
+    }
+    total_bytes += subtract_saturating(byte_count, store_.get_pinned_bytes(id));
+  }
+  return total_bytes;
+}
+
 }  // namespace bulkhead

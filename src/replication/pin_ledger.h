@@ -27,10 +27,17 @@ class PinLedger {
   void restore_credit(const Replica& replica);
   void forget_replica(PairId id);
 
+  // A move's target fetches its snapshots after the cutover, and they will pin `byte_count` bytes.
+  // Call it with 0 once they are complete. It does not outlive the process.
+  void expect_snapshots(PairId id, std::uint64_t byte_count);
+  // What such fetches, except that of `ignored_id`, have yet to pin.
+  [[nodiscard]] std::uint64_t compute_expected_bytes(PairId ignored_id = PairId()) const;
+
  private:
   Store& store_;
   ReplicaTable& replicas_;
   absl::flat_hash_map<PairId, std::uint64_t> credits_;
+  absl::flat_hash_map<PairId, std::uint64_t> expected_pinned_bytes_;
   std::uint64_t total_bytes_ = 0;  // Above the store's figure only while credits are restored ones.
 };
 

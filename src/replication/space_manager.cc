@@ -594,6 +594,7 @@ Status SpaceManager::fit_candidate(Replica& candidate, const pb::BeginCopy& begi
     return make_error(StatusCode::kResourceExhausted, "no space for the snapshots of volume {}",
                       format_volume_id(id));
   }
+  pins_.expect_snapshots(id, begin.pinned_bytes());
   return {};
 }
 

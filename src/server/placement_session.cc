@@ -118,8 +118,9 @@ void PlacementSession::send_report(std::uint64_t number) {
   pb::NodeToPlacement message;
   pb::NodeReport& report = *message.mutable_report();
   report.set_number(number);
-  const SpaceManager& space = replicas_.get_space();
-  report.set_provisioned_bytes(space.compute_reported_bytes());
+  SpaceManager& space = replicas_.get_space();
+  report.set_provisioned_bytes(space.compute_reported_bytes() +
+                               space.get_pins().compute_expected_bytes());
   report.set_committed_bytes(space.compute_committed_bytes());
   if (space.has_credits()) {
     report.set_thin_room_bytes(space.compute_physical_room());

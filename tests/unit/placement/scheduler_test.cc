@@ -71,6 +71,57 @@ class SchedulerTest : public testing::Test {
   std::map<NodeIndex, pb::NodeReport> reports_;
 };
 
+// Node 1 exceeds its capacity by 20 GiB, with two volumes of 4 GiB whose snapshots pin 12 GiB each.
+class UnloadingTest : public SchedulerTest {
+ protected:
+  void SetUp() override {
+    SchedulerTest::SetUp();
+    for (auto& [index, report] : reports_) {
+      report.set_thin_room_bytes(kTiB / 2);
+      report.mutable_inventory();
+    }
+    reports_[1].set_provisioned_bytes(kTiB + 20 * kGiB);
+    for (const NodeIndex index : {0, 1}) {
+      for (const std::uint64_t id : {8, 9}) {
+        pb::ReplicaReport& replica = *reports_[index].mutable_inventory()->add_replicas();
+        replica.set_volume_id(id);
+        replica.set_size_bytes(4 * kGiB);
+        replica.set_pinned_bytes(12 * kGiB);
+        replica.set_peer_node_id(2 - index);
+      }
+    }
+  }
+
+  [[nodiscard]] int count_assigned_moves() const {
+    int count = 0;
+    for (const std::uint64_t id : {8, 9}) {
+      const Task* task = scheduler_.get_queue().find_task(PairId(id));
+      count += task != nullptr && task->assignment && !task->is_standby() ? 1 : 0;
+    }
+    return count;
+  }
+};
+
+TEST_F(UnloadingTest, MovesReserveTheSpaceOfTheirSnapshots) {
+  reports_[2].set_provisioned_bytes(kTiB - 20 * kGiB);
+  run_for(seconds(5));
+  EXPECT_EQ(count_assigned_moves(), 1);
+  EXPECT_EQ(scheduler_.get_zone().get_node(2).space.get_free_bytes(), 4 * kGiB);
+}
+
+TEST_F(UnloadingTest, MoveEntersThePeersDomainOnlyIfTheDiskIsAboutToFillUp) {
+  for (NodeIndex index = 0; index < 3; ++index) {
+    descriptions_[index].set_domain(index == 1 ? "room-1" : "room-2");
+    scheduler_.add_node(descriptions_[index]);
+  }
+  scheduler_.set_registered_nodes(descriptions_);
+  run_for(seconds(5));
+  EXPECT_EQ(count_assigned_moves(), 0);
+  reports_[1].set_thin_room_bytes(kTiB / 25);
+  run_for(seconds(5));
+  EXPECT_EQ(count_assigned_moves(), 2);
+}
+
 TEST_F(SchedulerTest, RoomIsNotMadeWithAVolumeWhoseSnapshotsFitNowhere) {
   pb::NodeDescription& description = descriptions_.emplace_back(descriptions_[2]);
   description.mutable_member()->set_node_id(4);

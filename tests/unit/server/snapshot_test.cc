@@ -910,6 +910,26 @@ TEST_F(ServerSnapshotTest, OnlyAWriteThatPinsWaitsForTheMirrorsSpace) {
   EXPECT_TRUE(world.run_until([&] { return write->has_value(); }, 1s));
 }
 
+TEST_F(ServerSnapshotTest, TargetOfAMoveReportsTheSpaceOfItsSnapshotsBeforeItFetchesThem) {
+  fill_volume('a');
+  create_snapshot(1);
+  fill_volume('b');
+  set_snapshot_rate(0);
+  grant_copy(0, 2, pb::CopyGrant::MOVE, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  ASSERT_TRUE(world.run_until([&] { return !servers[2].report.candidates().empty(); }, 2s));
+  EXPECT_EQ(servers[2].report.provisioned_bytes(), 2 * kVolumeSize);
+  EXPECT_EQ(servers[2].report.candidates(0).size_bytes(), 2 * kVolumeSize);
+  servers[0].grants.clear_copies();
+  commit_epoch(0, 2, {0, 1, 2});
+  world.run_for(2s);
+  ASSERT_EQ(get_store(2).get_pinned_bytes(), 0);
+  EXPECT_EQ(servers[2].report.provisioned_bytes(), 2 * kVolumeSize);
+  delete_snapshots();
+  world.run_for(2s);
+  EXPECT_EQ(servers[2].report.provisioned_bytes(), kVolumeSize);
+}
+
 class FetchWithoutSpaceTest : public ServerSnapshotTest {
  protected:
   // The volume shares nothing with its snapshot, of which its new mirror, node 2, can hold half.
