@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "placement/stall_forecast.h"
@@ -120,6 +121,21 @@ TEST_F(UnloadingTest, MoveEntersThePeersDomainOnlyIfTheDiskIsAboutToFillUp) {
   reports_[1].set_thin_room_bytes(kTiB / 25);
   run_for(seconds(5));
   EXPECT_EQ(count_assigned_moves(), 2);
+}
+
+// A known issue: journal/blocked-fetch-is-not-moved.md.
+TEST_F(UnloadingTest, MemberThatCannotFetchASnapshotMovesToAServerWithRoomForIt) {
+  reports_[1].set_provisioned_bytes(kTiB);
+  reports_[1].set_is_snapshot_space_low(true);
+  for (pb::ReplicaReport& replica : *reports_[1].mutable_inventory()->mutable_replicas())
+    replica.clear_pinned_bytes();
+  reports_[2].set_provisioned_bytes(kTiB - 50 * kGiB);
+  run_for(seconds(5));
+  const int move_count = count_assigned_moves();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_count, 1), "move_count");
+  reports_[2].set_provisioned_bytes(kTiB - 70 * kGiB);
+  run_for(seconds(5));
+  EXPECT_EQ(count_assigned_moves(), 1);
 }
 
 TEST_F(SchedulerTest, RoomIsNotMadeWithAVolumeWhoseSnapshotsFitNowhere) {
