@@ -6,6 +6,7 @@
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
 #include "replication/disposal.h"
+#include "replication/replica.h"
 #include "replication/replica_state.h"
 #include "storage/store.h"
 
@@ -54,7 +55,8 @@ pb::ReplicaRecord make_partial_record(const pb::ReplicaRecord& record) {
 bool is_disposable_replica(const std::string& encoded_record) {
   pb::ReplicaRecord record;
   if (!record.ParseFromString(encoded_record) || !record.is_candidate() ||
-      record.completed_epoch() != 0 || record.has_kept_blocks() || record.has_needed_snapshots()) {
+      record.completed_epoch() != 0 || record.has_kept_blocks() || record.has_needed_snapshots() ||
+      find_consistent_prefix(record) != nullptr) {
     return false;
   }
   DisposalFacts facts;

@@ -27,8 +27,8 @@ std::string encode_record(const pb::ReplicaRecord& record, std::uint64_t stored_
 // For an image of data from several times, which descends from the history of `record`.
 pb::ReplicaRecord make_partial_record(const pb::ReplicaRecord& record);
 
-// Whether the encoded record is of a cached copy, a standby or an unfinished copy, which its node
-// may evict at any time and no command can read.
+// Whether the encoded record is of a cached copy, a standby or an unfinished copy that has no
+// consistent prefix, so that its node may evict it at any time and no command can read it.
 bool is_disposable_replica(const std::string& encoded_record);
 
 // The pair whose data the store's replica holds. An origin that was fetched for future clones

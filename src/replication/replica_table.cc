@@ -61,6 +61,8 @@ Status ReplicaTable::load_replicas() {
     replica.has_proof_ = false;
     replica.is_checked_ = is_bug_injected("skip_startup_check");
     recover_snapshot_record(replica);
+    if (replica.get_consistent_prefix())
+      space_.set_volume_health(id, SpaceManager::VolumeHealth::kUnknown);
     space_.get_pins().restore_credit(replica);
     space_.resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
@@ -523,8 +525,10 @@ void ReplicaTable::set_consistent_prefix(Replica& replica,
 void ReplicaTable::cache_candidate(PairId id) {
   Replica* replica = find_replica(id);
   if (replica == nullptr || !replica->is_incomplete_candidate()) return;
-  if (replica->is_needed_candidate() || replica->get_watermarks().get_highest() == 0)
-    return evict_candidate(id);
+  // The prefix of a volume that has never been written has the sequence number 0.
+  const bool is_useless =
+      replica->get_watermarks().get_highest() == 0 && !replica->get_consistent_prefix();
+  if (replica->is_needed_candidate() || is_useless) return evict_candidate(id);
   replica->set_state(ReplicaState::kCachedCopy);
   save_record(*replica);
 }

@@ -289,11 +289,25 @@ void SpaceManager::set_file_system_free_bytes(std::uint64_t byte_count) {
   file_system_free_bytes_ = byte_count;
   if (byte_count >= kFileSystemEvictionBytes) return;
   for (const auto& [rank, id] : list_victims(Eviction::kStandbys, PairId())) {
-    if (!is_volume_available(id)) continue;
+    if (!is_volume_available(id) || is_eviction_pending(id)) continue;
     spdlog::info("volume {}: evicting its copy, because the file system has {} bytes free",
                  format_volume_id(id), byte_count);
-    try_evict_replica(id);
+    request_eviction(id);
   }
+}
+
+void SpaceManager::request_eviction(PairId id) {
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr || !replica->get_consistent_prefix() ||
+      is_bug_injected("evict_without_evidence")) {
+    return replicas_.evict_candidate(id);
+  }
+  if (pending_eviction_ids_.insert(id).second) replicas_.notify_change(id);
+}
+
+void SpaceManager::resolve_pending_eviction(PairId id) {
+  if (pending_eviction_ids_.erase(id) != 0 && is_volume_available(id))
+    replicas_.evict_candidate(id);
 }
 
 bool SpaceManager::try_reserve_replica(PairId id, Eviction eviction) {
@@ -443,6 +457,7 @@ void SpaceManager::forget_replica(PairId id) {
   if (undersized_ids_.erase(id) != 0) store_.mark_request_abandoned();
   pins_.forget_replica(id);
   volume_healths_.erase(id);
+  pending_eviction_ids_.erase(id);
   cached_ids_.erase(id);
   standby_ids_.erase(id);
   promotion_times_.erase(id);
@@ -477,6 +492,9 @@ Status SpaceManager::admit_copy(const pb::BeginCopy& begin) {
   set_volume_health(id, begin.is_standby()
                             ? VolumeHealth::kHealthy
                             : std::min(get_volume_health(id), VolumeHealth::kDegraded));
+  // The source is a usable member. A re-mirror or a move needs the copy.
+  if (!begin.is_standby()) pending_eviction_ids_.erase(id);
+  resolve_pending_eviction(id);
   if (!is_evictable_copy(begin)) return {};
   if (replicas_.find_replica(id) == nullptr)
     store_.request_cache_eviction(begin.config().size_bytes());
@@ -622,7 +640,8 @@ SpaceManager::VolumeHealth SpaceManager::get_volume_health(PairId id) const {
 
 void SpaceManager::set_volume_health(PairId id, VolumeHealth health) {
   // That decides whether a standby is listed for a promotion.
-  if (is_volume_available(id) == (health == VolumeHealth::kUnavailable))
+  if ((get_volume_health(id) == VolumeHealth::kUnavailable) !=
+      (health == VolumeHealth::kUnavailable))
     replicas_.notify_change(id);
   if (health == VolumeHealth::kHealthy) {
     volume_healths_.erase(id);

@@ -24,7 +24,8 @@ class SpaceManager {
   enum class Eviction { kNone, kCaches, kStandbys, kAllCandidates };
 
   // Of a copy's volume, by the controller's last hint. The copies of later ones are evicted later.
-  enum class VolumeHealth : std::uint8_t { kHealthy, kDegraded, kUnavailable };
+  // The hint is not stored, so a standby's is kUnknown after a restart.
+  enum class VolumeHealth : std::uint8_t { kHealthy, kDegraded, kUnknown, kUnavailable };
 
   SpaceManager(Runtime& runtime, Store& store, ReplicaTable& replicas);
 
@@ -87,12 +88,21 @@ class SpaceManager {
 
   void set_volume_health(PairId id, VolumeHealth health);
   [[nodiscard]] bool is_volume_available(PairId id) const {
-    return get_volume_health(id) != VolumeHealth::kUnavailable;
+    return get_volume_health(id) <= VolumeHealth::kDegraded;
   }
   // Whether the replica is a standby that an operator may have to promote.
   [[nodiscard]] bool is_last_standby(const Replica& replica) const {
-    return !is_volume_available(replica.get_id()) && replica.is_promotable_standby();
+    return get_volume_health(replica.get_id()) == VolumeHealth::kUnavailable &&
+           replica.is_promotable_standby();
   }
+  // For each eviction that no allocation waits for. A copy with a consistent prefix may have become
+  // the last one since the last hint, so its eviction stays pending until the next.
+  void request_eviction(PairId id);
+  [[nodiscard]] bool is_eviction_pending(PairId id) const {
+    return pending_eviction_ids_.contains(id);
+  }
+  // Call after a new hint. Evicts the copy if its volume is available, and otherwise keeps it.
+  void resolve_pending_eviction(PairId id);
   [[nodiscard]] const absl::btree_set<PairId>& get_cached_ids() const { return cached_ids_; }
 
   // The config of a volume that names this node, but for which there was no space; or null.
@@ -179,6 +189,7 @@ class SpaceManager {
   absl::flat_hash_map<PairId, VolumeHealth> volume_healths_;  // Of replicas that are not members.
   // When each of those standbys last asked the pool for its reservation.
   absl::flat_hash_map<PairId, Time> promotion_times_;
+  absl::btree_set<PairId> pending_eviction_ids_;
   absl::btree_set<PairId> overcommitted_ids_;
   bool has_credits_ = false;
   double overcommit_ratio_ = 1;

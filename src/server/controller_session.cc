@@ -285,6 +285,7 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
     space.set_volume_health(id, kUnavailable);
   for (const pb::VolumeConfig& config : update.configs()) {
     replicas_.apply_config(config, ReplicaTable::ConfigSource::kController);
+    space.resolve_pending_eviction(PairId(config.volume_id()));
   }
   for (const NodeId node_id : convert_integers<NodeId>(update.down_node_ids()))
     peers_.suspect_peer(node_id);

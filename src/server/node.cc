@@ -380,11 +380,8 @@ void Node::apply_grants(const pb::Grants& grants, Time expires_at) {
   snapshot_source_.apply_grant(grants.granted_snapshot_rate(), expires_at);
   for (const NodeId id : convert_integers<NodeId>(grants.suspected_node_ids()))
     peer_links_.suspect_peer(id);
-  for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids())) {
-    const Replica* replica = replicas_.find_replica(id);
-    if (replica != nullptr && !replicas_.get_space().is_last_standby(*replica))
-      replicas_.evict_candidate(id);
-  }
+  for (const PairId id : convert_integers<PairId>(grants.evicted_volume_ids()))
+    replicas_.get_space().request_eviction(id);
   if (!grants.evicted_volume_ids().empty()) placement_.schedule_report();
   for (const PairId id : convert_integers<PairId>(grants.role_swap_volume_ids())) {
     const Replica* replica = replicas_.find_replica(id);

@@ -18,6 +18,8 @@ add_unit_bug_test(cut_only_at_markers client
 add_unit_bug_test(delete_on_removal server FormerMemberTest.IsKeptUntilBothMembersHaveAnswered)
 add_unit_bug_test(ignore_group_attachments controller
                   SnapshotGroupTest.DetachedVolumeThatWasAttachedMeanwhileRestartsTheAttempt)
+add_unit_bug_test(evict_without_evidence server
+                  StandbyPromotionTest.RestartedServerEvictsNothingBeforeTheControllerHasAnswered)
 add_unit_bug_test(ignore_client_evidence server
                   FormerMemberTest.ClientsLaterWriteMakesAnOldDiskSuspectForGood)
 add_unit_bug_test(marker_with_later_origin server

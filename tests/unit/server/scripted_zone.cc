@@ -88,8 +88,10 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
     // An empty reply keeps the connection.
     if (server.gets_leases)
       reply.mutable_lease()->set_heartbeat_number(message.heartbeat().number());
-  } else if (message.has_query() && config.is_deleted()) {
+  } else if (message.has_query() && (config.is_deleted() || queried_health)) {
     *reply.mutable_update()->add_configs() = config;
+    if (queried_health == pb::Volume::UNAVAILABLE)
+      reply.mutable_update()->add_unavailable_volume_ids(kVolumeId);
   } else if (const Replica* replica = find_replica(&server - servers.data());
              message.has_query() && replica != nullptr && replica->is_member() &&
              replica->get_bad_block_count() > 0) {

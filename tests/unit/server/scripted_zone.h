@@ -8,6 +8,7 @@
 
 #include "client/block_client.h"
 #include "common/check.h"
+#include "protocol/admin.pb.h"
 #include "server/shard.h"
 #include "sim/process.h"
 #include "sim/sim_disk.h"
@@ -111,6 +112,8 @@ class ScriptedZone {
   std::uint64_t stream_memory_limit = NodeOptions().stream_memory_limit;  // Likewise.
   pb::VolumeConfig config;
   pb::SnapshotPlan plan;  // The answer to every SnapshotReport.
+  // If set, every query is answered with the config and this health.
+  std::optional<pb::Volume::Health> queried_health;
   std::vector<pb::Proposal> proposals;
   std::vector<pb::AbsentNode> absent_nodes;        // In the answer to every registration.
   std::vector<std::size_t> absent_former_indexes;  // In the answer to a member with bad blocks.

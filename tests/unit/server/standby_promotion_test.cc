@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "replication/replica_record.h"
 #include "tests/unit/server/copy_zone.h"
 
 namespace bulkhead {
@@ -21,6 +22,7 @@ class StandbyPromotionTest : public testing::Test, public CopyZone {
   std::optional<pb::ConsistentPrefix> get_prefix() {
     return find_replica(2)->get_consistent_prefix();
   }
+  SpaceManager& get_space() { return servers[2].shard->get_node()->get_replicas().get_space(); }
   void lose_members() {
     kill_server(0);
     kill_server(1);
@@ -73,14 +75,75 @@ TEST_F(StandbyPromotionTest, StandbyThatAPassHasChangedServesNothing) {
 
 TEST_F(StandbyPromotionTest, PlacementDoesNotEvictTheStandbyOfAnUnavailableVolume) {
   lose_members();
-  SpaceManager& space = servers[2].shard->get_node()->get_replicas().get_space();
-  space.set_volume_health(kVolumeId, SpaceManager::VolumeHealth::kUnavailable);
+  queried_health = pb::Volume::UNAVAILABLE;
   servers[2].grants.add_evicted_volume_ids(kVolumeId);
   world.run_for(1s);
   ASSERT_NE(find_replica(2), nullptr);
-  space.set_volume_health(kVolumeId, SpaceManager::VolumeHealth::kHealthy);
+  queried_health = pb::Volume::HEALTHY;
   world.run_for(1s);
   EXPECT_EQ(find_replica(2), nullptr);
+}
+
+TEST_F(StandbyPromotionTest, RestartedServerEvictsNothingBeforeTheControllerHasAnswered) {
+  lose_members();
+  kill_server(2);
+  servers[2].grants.add_evicted_volume_ids(kVolumeId);
+  start_server(2);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(2) != nullptr; }, 10s));
+  get_space().set_file_system_free_bytes(0);
+  EXPECT_FALSE(get_space().make_room(get_store(2).get_capacity() + kChunkSize));
+  world.run_for(60s);
+  ASSERT_NE(find_replica(2), nullptr);
+  EXPECT_TRUE(get_prefix());
+  queried_health = pb::Volume::HEALTHY;
+  world.run_for(3s);
+  EXPECT_EQ(find_replica(2), nullptr);
+}
+
+// The stream's connection stays open, so the last evidence is that of a healthy volume.
+TEST_F(StandbyPromotionTest, EvictionAfterTheMembersHaveFallenSilentAsksTheControllerFirst) {
+  for (const std::size_t index : {0, 1}) servers[index].process->pause();
+  queried_health = pb::Volume::UNAVAILABLE;
+  get_space().set_file_system_free_bytes(0);
+  world.run_for(100ms);
+  ASSERT_NE(find_replica(2), nullptr);
+  EXPECT_TRUE(get_space().is_last_standby(*find_replica(2)));
+}
+
+TEST_F(StandbyPromotionTest, PendingEvictionSparesThePromotedStandby) {
+  lose_members();
+  get_space().set_file_system_free_bytes(0);
+  promote_standby();
+  ASSERT_NE(find_replica(2), nullptr);
+  EXPECT_EQ(read_value(open_client(), kBlock), 'b');
+}
+
+TEST_F(StandbyPromotionTest, PlacementDoesNotEvictTheLastStandbyOfASegment) {
+  config.mutable_layout();
+  publish_config({2});
+  lose_members();
+  queried_health = pb::Volume::UNAVAILABLE;
+  world.run_for(5s);
+  ASSERT_FALSE(find_replica(2)->is_promotable_standby());
+  servers[2].grants.add_evicted_volume_ids(kVolumeId);
+  world.run_for(60s);
+  EXPECT_NE(find_replica(2), nullptr);
+}
+
+TEST_F(StandbyPromotionTest, DiskWithAConsistentPrefixIsErasedOnlyByForce) {
+  EXPECT_FALSE(is_disposable_replica(find_replica(2)->get_stored().metadata));
+}
+
+TEST(UnwrittenStandbyTest, OutlastsTheLossOfBothMembers) {
+  ScriptedZone zone;
+  zone.grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
+  zone.world.run_for(5s);
+  ASSERT_TRUE(zone.find_replica(2)->is_promotable_standby());
+  for (const std::size_t index : {0, 1}) zone.kill_server(index);
+  zone.queried_health = pb::Volume::UNAVAILABLE;
+  zone.world.run_for(60s);
+  ASSERT_NE(zone.find_replica(2), nullptr);
+  EXPECT_TRUE(zone.find_replica(2)->is_promotable_standby());
 }
 
 }  // namespace
