@@ -28,6 +28,8 @@ add_unit_bug_test(marker_without_checksum server
                   LostChecksumTest.CatchUpKeepsTheChecksumOfAnUnchangedBlock)
 add_unit_bug_test(overwrite_stale_member server
                   LastResortTargetTest.StaleMemberOfAnotherHistoryIsRetainedFirst)
+add_unit_bug_test(rebuild_overtakes_promotion controller
+                  PromotionTest.RebuildKeepsAPendingPromotionInItsOwnEpoch)
 add_unit_bug_test(release_without_snapshots server
                   ServerSnapshotTest.FormerMemberIsKeptAndSuppliesTheLastCopy)
 add_unit_bug_test(require_full_size server

@@ -9,6 +9,7 @@
 #include "controller/state/completion_counter.h"
 #include "controller/state/etcd_keys.h"
 #include "controller/status/event_recording.h"
+#include "controller/volumes/promotion_rules.h"
 #include "controller/volumes/volume_policy.h"
 #include "protocol/segment_layout.h"
 #include "protocol/volume_operation.h"
@@ -282,10 +283,7 @@ void ConfigManager::commit_next_epoch(pb::VolumeRecord record, Callback on_publi
 void ConfigManager::commit_swap(const pb::VolumeRecord& current,
                                 std::optional<pb::Event::Cause> cause) {
   // The mirror has another history, and the primary applies a promotion only in its own epoch.
-  if (current.epoch() == current.history_id() &&
-      find_operation(current, pb::VolumeOperation::kPromotion) != nullptr) {
-    return;
-  }
+  if (is_in_promotion_epoch(current)) return;
   pb::Event event =
       make_replacement_event(zone_, pb::Event::FAILOVER, current, NodeId(current.mirror_node_id()),
                              NodeId(current.primary_node_id()));

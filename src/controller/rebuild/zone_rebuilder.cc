@@ -11,6 +11,7 @@
 #include "controller/snapshots/snapshot_summary.h"
 #include "controller/state/etcd_keys.h"
 #include "controller/state/shared_fields.h"
+#include "controller/volumes/promotion_rules.h"
 #include "controller/volumes/segment_rules.h"
 #include "controller/volumes/volume_rules.h"
 #include "coordination/feature_level_monitor.h"
@@ -599,6 +600,9 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
         if (!is_blank(volume)) record.set_were_replicas_created(true);
         record.clear_clone_state();
       }
+      // The promoted copy may not have heard of its promotion, and applies it only in its epoch.
+      if (is_in_promotion_epoch(record) && !is_bug_injected("rebuild_overtakes_promotion"))
+        record.set_history_id(counter_floor_);
       record.set_version(counter_floor_);
       record.set_epoch(counter_floor_);
       // Every segment then takes the volume's fields again.

@@ -303,8 +303,9 @@ Status OperationReconciler::make_pending_error(const pb::VolumeRecord& record, K
              zone_.nodes.get_node(primary_id).get_condition(VolumeId(record.volume_id())) ==
                  pb::ReplicaCondition::UNUSABLE) {
     message = fmt::format(
-        "a promotion of volume {} is recorded, but {} has not applied it, as happens if etcd is "
-        "lost first: if that lasts, run the promotion that `bulkhead volume explain` prints",
+        "a promotion of volume {} is recorded, but {} has not applied it, as happens if its copy "
+        "has changed or lacks space: if that lasts, run the promotion that `bulkhead volume "
+        "explain` prints",
         record.name(), primary);
   } else if (kind == Operation::kFence && is_blocked(record, kind)) {
     message = fmt::format(

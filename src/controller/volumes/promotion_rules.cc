@@ -4,6 +4,11 @@
 
 namespace bulkhead {
 
+bool is_in_promotion_epoch(const pb::VolumeRecord& pair) {
+  return pair.epoch() == pair.history_id() &&
+         find_operation(pair, pb::VolumeOperation::kPromotion) != nullptr;
+}
+
 std::vector<NodeId> list_former_member_ids(const pb::VolumeRecord& pair) {
   const pb::VolumeOperation* operation = find_operation(pair, pb::VolumeOperation::kPromotion);
   if (operation == nullptr || operation->promotion().former_primary_id() == 0) return {};

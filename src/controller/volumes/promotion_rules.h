@@ -8,6 +8,8 @@
 // the new history waits until one of its members has stored the promotion, or has stopped.
 namespace bulkhead {
 
+// Whether a promotion is pending, and the primary is still the promoted copy's node.
+bool is_in_promotion_epoch(const pb::VolumeRecord& pair);
 // The members that the pair's pending promotion replaces. Empty if it has none.
 std::vector<NodeId> list_former_member_ids(const pb::VolumeRecord& pair);
 // The members that a further promotion would replace.

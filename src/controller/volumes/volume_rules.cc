@@ -603,10 +603,11 @@ void fence_attachment(pb::VolumeRecord& record, bool is_forced) {
 
 void start_history(pb::VolumeRecord& record, NodeId holder_id) {
   const std::vector<NodeId> former_ids = list_replaced_member_ids(record);
-  // The mirror never pairs in the new history, and is replaced by a copy.
-  if (holder_id != NodeId(record.primary_node_id())) {
-    record.set_mirror_node_id(record.primary_node_id());
-  }
+  // The mirror never pairs in the new history, and is replaced by a copy. It must not be the
+  // holder of a pending promotion, whose standby would become a partial member.
+  if (holder_id != NodeId(record.primary_node_id()))
+    record.set_mirror_node_id(holder_id != former_ids.front() ? former_ids.front()
+                                                              : former_ids.back());
   record.set_primary_node_id(holder_id);
   record.set_epoch(record.epoch() + 1);
   record.set_history_id(record.epoch());

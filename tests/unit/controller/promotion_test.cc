@@ -67,6 +67,52 @@ TEST_F(PromotionTest, CallsBehindAPromotionThatWasNotAppliedNameItsRepetition) {
               testing::HasSubstr("the promotion that `bulkhead volume explain` prints"));
 }
 
+TEST_F(PromotionTest, RebuildKeepsAPendingPromotionInItsOwnEpoch) {
+  for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).process.crash();
+  world_.run_for(10s);
+  for (const NodeId id : {NodeId(1), NodeId(2)}) force_removal(id);
+  FakeNode& holder = get_node(NodeId(3));
+  holder.configs[id_] = get_node(NodeId(1)).configs.at(id_);
+  holder.process.pause();
+  EXPECT_EQ(get_reason(promote_copy()), pb::Error::OPERATION_PENDING);
+  const std::uint64_t promotion_epoch = get_volume("v").config().epoch();
+  // The update that waits in the paused node's connection must not apply the promotion.
+  const auto kept_copies = std::exchange(holder.kept_copies, {});
+  lose_etcd(read_all_keys());
+  holder.process.resume();
+  world_.run_for(15s);
+  holder.kept_copies = kept_copies;
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  world_.run_for(5s);
+  EXPECT_GT(holder.configs.at(id_).epoch(), promotion_epoch);
+  EXPECT_TRUE(holder.kept_copies.empty());
+  ASSERT_EQ(attach_volume(), Status());
+
+  const std::uint64_t history_id = holder.configs.at(id_).history_id();
+  lose_etcd(read_all_keys());
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  world_.run_for(5s);
+  EXPECT_GT(holder.configs.at(id_).epoch(), history_id);
+  EXPECT_EQ(holder.configs.at(id_).history_id(), history_id);
+}
+
+TEST_F(PromotionTest, SecondPromotionDoesNotMakeThePendingHolderAMember) {
+  for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).process.crash();
+  get_node(NodeId(4)).kept_copies = get_node(NodeId(3)).kept_copies;
+  get_node(NodeId(4)).reconnect();
+  world_.run_for(10s);
+  get_node(NodeId(3)).process.pause();
+  EXPECT_EQ(get_reason(promote_copy()), pb::Error::OPERATION_PENDING);
+  // Its fence waits for a second server.
+  EXPECT_EQ(get_reason(call("is_operator: true idempotency_key: 'q' volume {name: 'v'} "
+                            "promote_copy {server_name: 'server-4' last_sequence: 7}")
+                           .status()),
+            pb::Error::OPERATION_PENDING);
+  const pb::Volume volume = get_volume("v");
+  EXPECT_EQ(volume.config().primary().node_id(), 4);
+  EXPECT_EQ(volume.config().mirror().node_id(), 1);
+}
+
 TEST_F(PromotionTest, PairDoesNotFailOverBeforeItsPrimaryHasAppliedThePromotion) {
   for (const NodeId id : {NodeId(1), NodeId(2)}) get_node(id).process.pause();
   world_.run_for(10s);
