@@ -233,7 +233,9 @@ bool CopySource::is_attempt_outdated(const Replica& replica) const {
   const bool is_standby = grant_.purpose() == pb::CopyGrant::STANDBY;
   return has_lost_race || is_seal_stranded || replica.get_stored().size != begun_size_ ||
          replica.get_stored().revert_sequence != begun_revert_sequence_ ||
-         (is_standby != is_begun_as_standby_ && state_ < State::kSealing);
+         (is_standby != is_begun_as_standby_ && state_ < State::kSealing) ||
+         (is_begun_as_standby_ &&
+          replica.get_config().placement_rules().standby() != begun_standby_rule_);
 }
 
 void CopySource::run_step() {
@@ -247,6 +249,7 @@ void CopySource::run_step() {
     schedule_step(kPollInterval);
   }
   if (state_ == State::kIdle) begin_copy(replica);
+  if (state_ != State::kIdle) send_changed_config(replica);
   if (state_ >= State::kCopying && state_ <= State::kSealed &&
       !(stream_ && stream_->is_blocking_passes()))
     send_data();
@@ -260,6 +263,20 @@ void CopySource::run_step() {
       (has_sent_everything() || is_bug_injected("promote_incomplete_copy"))) {
     finish_copy(replica);
   }
+}
+
+// An export and a rebuild of etcd use a standby's config, above all its wrapped key. Any other copy
+// gets the config with FinishCopy.
+void CopySource::send_changed_config(const Replica& replica) {
+  const pb::VolumeConfig& config = replica.get_config();
+  if (!is_begun_as_standby_ || config.version() == sent_config_version_ || !context_.can_stream() ||
+      is_bug_injected("standby_keeps_first_config")) {
+    return;
+  }
+  sent_config_version_ = config.version();
+  pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
+  *message.mutable_config() = config;
+  link_->send(message);
 }
 
 void CopySource::finish_copy(Replica& replica) {
@@ -299,6 +316,8 @@ void CopySource::begin_copy(Replica& replica) {
   begun_size_ = replica.get_stored().size;
   begun_revert_sequence_ = replica.get_stored().revert_sequence;
   is_begun_as_standby_ = grant_.purpose() == pb::CopyGrant::STANDBY;
+  begun_standby_rule_ = replica.get_config().placement_rules().standby();
+  sent_config_version_ = replica.get_config().version();
   sender_ = std::make_unique<ChunkSender>(context_.runtime, context_.store, pair_id_,
                                           [this] { schedule_step(); });
   replica.add_write_observer(sender_.get());

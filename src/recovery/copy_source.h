@@ -94,6 +94,7 @@ class CopySource {
   void handle_stream_lag();
   void run_step();
   void begin_copy(Replica& replica);
+  void send_changed_config(const Replica& replica);
   [[nodiscard]] std::uint64_t compute_window_size() const;
   void send_data();
   void send_piece(ChunkSender::Piece piece);
@@ -138,6 +139,8 @@ class CopySource {
   std::uint64_t begun_size_ = 0;
   Sequence begun_revert_sequence_;
   bool is_begun_as_standby_ = false;
+  pb::PlacementRules::Standby begun_standby_rule_{};
+  std::uint64_t sent_config_version_ = 0;
   Time paused_until_ = Time::min();  // See StandbyPacer.
   Epoch sealed_epoch_;
   bool is_flushing_ = false;

@@ -122,11 +122,14 @@ void RetainedImages::apply_config(const pb::VolumeConfig& config) {
     if (config.version() < image->get_config().version() || config.epoch() < image->get_epoch())
       continue;
     const bool is_new_epoch = config.epoch() > image->get_epoch();
+    const bool is_new_version = config.version() > image->get_config().version();
     *image->record_.mutable_config() = config;
-    if (!is_new_epoch) continue;
-    image->member_reports_.clear();
-    if (config.retained_node_id() != 0) image->record_.set_may_hold_missing_blocks(true);
-    replicas_.save_record(*image);
+    if (is_new_epoch) {
+      image->member_reports_.clear();
+      if (config.retained_node_id() != 0) image->record_.set_may_hold_missing_blocks(true);
+    }
+    // An export needs the present wrapped key.
+    if (is_new_epoch || is_new_version) replicas_.save_record(*image);
   }
 }
 

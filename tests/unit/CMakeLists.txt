@@ -38,6 +38,8 @@ add_unit_bug_test(retain_damaged_snapshots controller
                   ScheduleTest.KeepsTheLastIntactSnapshotWhileLaterOnesAreDamaged)
 add_unit_bug_test(skip_startup_check server
                   NodeTest.OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers)
+add_unit_bug_test(standby_keeps_first_config server
+                  CopyConfigTest.StreamingStandbyStoresEachConfigAndKeepsItsPrefix)
 add_unit_bug_test(trust_damaged_log server
                   UnverifiedReplicaTest.NeitherServesNorIsCopiedUntilItsPeerReturns)
 add_unit_bug_test(catch_up_reads_trim server CreditTest.CatchUpSendsATrimAsZerosAlsoAfterARestart)
