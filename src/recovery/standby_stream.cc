@@ -75,7 +75,18 @@ void StandbyStream::observe_append(ByteRange range, const Buffer& data) {
     reported_lag_bytes_ = queued_bytes_;
     handlers_.on_lag();
   }
+  if (!lag_timer_.is_pending()) check_lag();
   pool_.enforce_memory_limit();
+}
+
+void StandbyStream::check_lag() {
+  if (state_ != State::kSending || entries_.empty() || reported_lag_bytes_ != 0) return;
+  if (!find_lagging_write_rate()) {
+    return lag_timer_.start(entries_.front().queued_at + kLagTime - runtime_.get_time(),
+                            [this] { check_lag(); });
+  }
+  reported_lag_bytes_ = queued_bytes_;
+  handlers_.on_lag();
 }
 
 void StandbyStream::push_entry(Sequence sequence, ByteRange range, Buffer data) {

@@ -20,7 +20,7 @@ class StandbyStream final : public WriteObserver {
     absl::AnyInvocable<bool() const> can_send;  // It implies has_replica().
     absl::AnyInvocable<void(ChunkSender::Piece)> send_piece;
     Callback on_stopped;
-    Callback on_lag;  // The queue has doubled while it lags.
+    Callback on_lag;  // It has begun to lag, or its queue has doubled since.
   };
 
   StandbyStream(Runtime& runtime, StreamPool& pool, const Replica& replica, ChunkSender& sender,
@@ -74,6 +74,8 @@ class StandbyStream final : public WriteObserver {
   // Removes from the writes up to `pass_version_` the blocks that a later one of them replaces.
   void remove_superseded_blocks();
   void update_pool_rate();
+  // Reports the start of a lag, which no later write may follow.
+  void check_lag();
 
   Runtime& runtime_;
   StreamPool& pool_;
@@ -94,6 +96,7 @@ class StandbyStream final : public WriteObserver {
   std::uint64_t granted_rate_ = 0;
   std::uint64_t pooled_rate_ = 0;
   std::uint64_t unacknowledged_bytes_ = 0;
+  Timer lag_timer_{runtime_};
 };
 
 }  // namespace bulkhead

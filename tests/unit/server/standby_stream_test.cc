@@ -121,6 +121,22 @@ TEST_F(StandbyStreamTest, KeepsToItsGrantAndReportsItsLag) {
   EXPECT_EQ(get_stream_state(), pb::CopyReport::CURRENT);
 }
 
+TEST_F(StandbyStreamTest, ReportsTheLagOfASingleWriteAtOnce) {
+  start_standby();
+  set_rate(256 * kKiB);
+  for (const char value : {'b', 'c', 'd'}) {
+    world.run_for(7300ms);
+    ASSERT_TRUE(write_value(*volume, {0, kMiB}, value));
+    const auto is_lag_reported = [&] {
+      return std::ranges::any_of(servers[0].report.copies(), [](const pb::CopyReport& copy) {
+        return copy.stream_state() == pb::CopyReport::LAGGING && copy.remaining_bytes() > 0 &&
+               copy.written_bytes_per_second() > 2 * kMiB;
+      });
+    };
+    EXPECT_TRUE(world.run_until(is_lag_reported, 200ms)) << value;
+  }
+}
+
 TEST_F(StandbyStreamTest, BeginsUnderAWriterThatNeverPauses) {
   grant_copy(0, 2, pb::CopyGrant::STANDBY, 32 * kMiB);
   for (int count = 0; count < 100 && !get_prefix(); ++count) write_blocks(20, 'b');
