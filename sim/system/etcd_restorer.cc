@@ -14,9 +14,9 @@ EtcdRestorer::EtcdRestorer(Workload& workload, const ServerHost& victim)
   zone_.set_resurrection_observer(std::bind_front(&EtcdRestorer::delete_volume, this));
 }
 
-void EtcdRestorer::take_backup() {
+bool EtcdRestorer::take_backup() {
   EtcdCluster& etcd = zone_.get_etcd();
-  if (zone_.is_rebuilding()) return;
+  if (zone_.is_rebuilding()) return false;
   Backup backup{
       .operations = {{kFormatKey, format_feature_level(kNewestFeatureLevel)}, {kRebuildKey, ""}},
       .rollback_count = victim_.get_rollback_count()};
@@ -30,7 +30,9 @@ void EtcdRestorer::take_backup() {
       }
     }
   }
-  if (server_names.size() == zone_.get_servers().size()) backup_ = std::move(backup);
+  if (server_names.size() != zone_.get_servers().size()) return false;
+  backup_ = std::move(backup);
+  return true;
 }
 
 bool EtcdRestorer::restore_backup() { return backup_ && replace_etcd(*backup_); }

@@ -13,8 +13,8 @@ class EtcdRestorer {
  public:
   EtcdRestorer(Workload& workload, const ServerHost& victim);
 
-  // Does nothing while the records are being rebuilt.
-  void take_backup();
+  // Does nothing and returns false while the records are being rebuilt, or lack a server.
+  bool take_backup();
   // Kills the control plane and replaces etcd's content by the backup. Does nothing and returns
   // false without a backup, or if that would lose what only etcd knows: see can_rebuild().
   bool restore_backup();

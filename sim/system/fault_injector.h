@@ -26,6 +26,7 @@ class FaultInjector {
   void stop();
 
   DiskDamager& get_damager() { return context_.damager; }
+  EtcdRestorer& get_restorer() { return context_.restorer; }
   ZoneOperator& get_operator() { return context_.zone_operator; }
   [[nodiscard]] std::uint64_t get_fault_count() const { return fault_count_; }
   // Whether the operator's changes of server modes have been undone too.

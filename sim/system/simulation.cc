@@ -321,6 +321,7 @@ class Simulation {
     return wait_until_clear([this] { return find_waiting_tenant(); }) &&
            wait_until_clear([this] { return find_unconverged_state(zone_, durability_); }) &&
            wait_until_clear([this] { return find_outdated_report(zone_); }) &&
+           wait_until_clear([this] { return find_outdated_standby(zone_); }) &&
            std::ranges::all_of(tenants_, [this](const auto& tenant) {
              return wait_until_clear([&] { return tenant->get_snapshots().find_missing_copy(); });
            });
@@ -377,11 +378,28 @@ class Simulation {
       promotion.get_holder().start();
     };
     crash_holder();
+    if (random_.draw_chance(0.3) &&
+        world_.run_until([&] { return promotion.get_holder().are_all_shards_open(); }, 10s)) {
+      if (const auto violation = promotion.request_eviction()) verdict_.report(*violation);
+    }
+    if (random_.draw_chance(0.3)) lose_etcd_during_promotion(promotion);
     if (wait_until_clear([&] { return promotion.promote_standby(); })) crash_holder();
     standby_promotion_count_ += promotion.is_committed() ? 1 : 0;
     run_for(random_.draw_duration(0s, 5s));
     zone_.start();
     return true;
+  }
+
+  // The holder hears of its promotion only from the rebuilt record.
+  void lose_etcd_during_promotion(StandbyPromotion& promotion) {
+    promotion.promote_standby();
+    promotion.get_holder().power_off();
+    run_for(5s);
+    if (promotion.is_committed() && faults_.get_restorer().take_backup() &&
+        faults_.get_restorer().restore_backup()) {
+      zone_.start();
+    }
+    promotion.get_holder().start();
   }
 
   void run_gray_failure() {

@@ -88,4 +88,22 @@ std::uint64_t check_standby_prefixes(World& world, Verdict& verdict, const Zone&
   return count;
 }
 
+std::optional<Violation> find_outdated_standby(const Zone& zone) {
+  const std::vector<Holder> holders = list_holders(zone);
+  for (const Holder& standby : holders) {
+    if (!standby.replica.get_consistent_prefix()) continue;
+    for (const Holder& member : holders) {
+      const std::uint64_t version = member.replica.get_config().version();
+      if (member.replica.get_id() != standby.replica.get_id() || !member.replica.is_paired() ||
+          standby.replica.get_durable_version() >= version) {
+        continue;
+      }
+      return Violation{"outdated_standby",
+                       fmt::format("the standby of volume {} on {} lacks the config's version {}",
+                                   standby.replica.get_id(), standby.server.get_name(), version)};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace bulkhead::sim

@@ -43,6 +43,15 @@ bool StandbyPromotion::kill_members() {
   return false;
 }
 
+std::optional<Violation> StandbyPromotion::request_eviction() {
+  if (find_replica(*holder_, pair_id_) == nullptr) return std::nullopt;
+  for (Shard* shard : holder_->list_shards())
+    shard->get_node()->get_replicas().get_space().request_eviction(pair_id_);
+  if (find_replica(*holder_, pair_id_) != nullptr) return std::nullopt;
+  return Violation{"evicted_standby", fmt::format("{} has evicted the last copy of volume {}",
+                                                  holder_->get_name(), pair_id_)};
+}
+
 bool StandbyPromotion::is_committed() const {
   return zone_.get_volumes().at(get_volume_id(pair_id_)).back().history_id() != history_id_;
 }

@@ -12,6 +12,8 @@ class StandbyPromotion {
 
   // Returns false if no volume has such a standby.
   bool kill_members();
+  // As a drain of the holder does. Its server cannot know yet whether the volume is available.
+  std::optional<Violation> request_eviction();
   // Repeats the operator's call, until the standby is the primary of a new history. It gives up if
   // the standby is evicted, or the controller has not seen the members exit or lacks their records.
   std::optional<Violation> promote_standby();
