@@ -1,4 +1,4 @@
-# Each alert has a section of the same name in docs/runbooks.md, and a test in alerts_test.yml.
+# Each alert has a section of the same name in docs/operating/runbooks.md, and a test in alerts_test.yml.
 groups:
   - name: bulkhead-volumes
     rules:

@@ -3,7 +3,7 @@ info:
   title: Bulkhead regional API
   version: "1"
   description: >
-    Manages volumes and zones over HTTPS and JSON. docs/api.md explains authentication, retries and
+    Manages volumes and zones over HTTPS and JSON. docs/reference/api.md explains authentication, retries and
     limits. A request body with an unknown field is refused.
 servers:
   - url: https://{address}
@@ -1178,7 +1178,7 @@ components:
     SegmentSize:
       description: >-
         Each range of this size is its own pair, and P2 and P3 hold for each, not for the whole volume.
-        0 means one pair. A volume has at most 1,024 segments. See docs/segments.md.
+        0 means one pair. A volume has at most 1,024 segments. See docs/using/segments.md.
       type: integer
       minimum: 0
       maximum: 17592186044416

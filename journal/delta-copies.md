@@ -8,7 +8,7 @@ mirror that returned was emptied. A copy whose source was away for 15 s was dele
 
 ## Design
 
-[Copies](../docs/copies.md) has the rules. The open question was where a copy keeps its dirty ranges.
+[Copies](../docs/internals/copies.md) has the rules. The open question was where a copy keeps its dirty ranges.
 
 | Option | Outcome |
 |---|---|

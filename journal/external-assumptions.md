@@ -22,7 +22,7 @@ A member also returns it when it has 5,000 committed entries left to apply
 (`maxGapBetweenApplyAndCommitIndex`), so the client now moves on. No test provokes that state.
 
 An exceeded quota refuses puts and allows reads. By our reading the leader then keeps issuing leases
-and commits nothing; see [etcd-recovery.md](../docs/etcd-recovery.md#etcd-is-full). It was not run.
+and commits nothing; see [etcd-recovery.md](../docs/operating/etcd-recovery.md#etcd-is-full). It was not run.
 
 ## NBD
 
@@ -61,6 +61,6 @@ advances while a virtual machine is paused. Leases depend on the last.
 | A disk of another zone would start a rebuild and bring its volumes along | The disk records its zone. A disk of another region's zone of the same name is still accepted |
 | Two servers with one `name` would retire each other's nodes | The name must be the certificate's |
 | The controller parsed an agent's 16 MiB message before checking its size | Checked first |
-| A server can claim any node id, pass on a forged config, and query any volume's secret | Left, and stated in `docs/security.md`. A node id moves with its disk, so a certificate cannot name it, and peers relay configs, so containment needs signed ones. Removing the secret for non-members is unsafe: a member that got the config from one would fence its client |
+| A server can claim any node id, pass on a forged config, and query any volume's secret | Left, and stated in `docs/concepts/security.md`. A node id moves with its disk, so a certificate cannot name it, and peers relay configs, so containment needs signed ones. Removing the secret for non-members is unsafe: a member that got the config from one would fence its client |
 | The snapshot slot allows 1 KiB for a replica, and 1,024 uncommitted writes take 16 KiB. An overflow stops the store, and replay repeats it | Left. From 16 GiB of capacity up, it takes about 4,000 volumes on one shard at that depth |
 | Requests are bounded for each volume (32 MiB) and replies for each connection (512 MiB), but neither for a server | Left |

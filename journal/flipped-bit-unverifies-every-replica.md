@@ -25,7 +25,7 @@ headers were damaged, and all replicas are then affected as before.
 **Third fix.** From 44 small writes, the records reached that sector and the batch had no trailer. It is now the last sector before the data blocks, and the sector table is padded so that the records never reach it.
 An unreadable data block of the last batch also affected all replicas, because it might have been a later header. Recovery now [examines the one sector](damage-hid-the-last-log-batch.md) where that header would be.
 
-**What remains.** All replicas need their peers or a [stored witness](../docs/replication.md#restarts-and-old-disks) in three cases.
+**What remains.** All replicas need their peers or a [stored witness](../docs/internals/replication.md#restarts-and-old-disks) in three cases.
 
 - The batch's first block is lost, or the block after the last batch, which may have been the first block of another. For most batches that is the only block that names replicas: a commit, a change of metadata or a write of whole chunks has no other, and data blocks are the tenant's.
   Two batches for different replicas then leave the same disk, so no recovery can tell them apart. A narrower answer needs another block in every batch.

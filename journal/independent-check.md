@@ -46,7 +46,7 @@ is outside the fault model for the disk's other volumes.
 | After a rollback a node created every later replica as suspect, so a new volume on two such nodes stayed unavailable | `old_disk`, `life_cycle` | Fixed in bbfc702 |
 | With an emptied etcd, the controller told an agent that its attachment had ended, and the guest got `EPERM` | `etcd_loss` | Fixed in 0f5843f |
 | A volume that has been copied twice in 330 s stalls for 60 s when a third member falls silent, although the earlier two had only stopped and returned | `server_loss` | Fixed: outside a storm the migration limit now holds a writer for 5 s |
-| After `volume resize` had returned, a new NBD connection got the former size. The primary had been paused and had lost its controller | `life_cycle` | Not fixed: a handshake waits at most 1 s for the primary, by design. `docs/attaching.md` now says so, and the checker allows it during faults only |
+| After `volume resize` had returned, a new NBD connection got the former size. The primary had been paused and had lost its controller | `life_cycle` | Not fixed: a handshake waits at most 1 s for the primary, by design. `docs/using/attaching.md` now says so, and the checker allows it during faults only |
 | A healthy volume stalled for a further 14 s after its primary had returned at a new address in the same epoch, in 2 of 25 repetitions. The mirror has no news then, and the client's queries to the controller had backed off to 10 and 19 s | `address` | Fixed: it no longer backs off while only the primary fails |
 | `etcd restore --json` printed a log line before its document. The command line had left spdlog on standard output | `etcd_loss` | Fixed |
 | A volume that was deleted after an etcd backup came back as `unavailable` and held space, if one of its members in the backup had since got a new disk | `etcd_loss` | Fixed: the other member's report now decides |
@@ -236,7 +236,7 @@ random run found them: its volumes are created before etcd is lost, and it promo
 |---|---|
 | While a rebuild was unaccepted and a volume's servers were late, a create took its name. The name then stood for a blank volume, and the real one was renamed | A create waits for `rebuild accept`. Giving the name back later would be as wrong for the new volume's user |
 | In the same state, a listing omitted that volume and reported no doubt | The zone is named in `unreachable_zones` |
-| Two members that had missed a promotion returned first after a loss of etcd, and confirmed their config. They kept serving old data after the promoted pair was back | A former member with a later history makes them stale. Until it starts, nothing can know of the promotion; `docs/etcd-recovery.md` lists that |
+| Two members that had missed a promotion returned first after a loss of etcd, and confirmed their config. They kept serving old data after the promoted pair was back | A former member with a later history makes them stale. Until it starts, nothing can know of the promotion; `docs/operating/etcd-recovery.md` lists that |
 | `etcd backup` replaced any file, a running server's disk included | It replaces only a backup or an empty file |
 
 These suspicions were wrong. A session checks requests against the committed size, so space that is only reserved
@@ -324,7 +324,7 @@ The fuzz targets ran for 15 minutes on one 8-core machine at 22a7ff3, without a 
 
 ## The check after segments, snapshots, backups and live migration
 
-Another reader who wrote none of the code made this check. [The method](../docs/methods/verification.md#black-box-check) has its totals.
+Another reader who wrote none of the code made this check. [The method](../docs/reference/methods/verification.md#black-box-check) has its totals.
 
 The checker had no episode for live migration, clones, backups, promotion or the controller's grants, and none that aimed a
 fault at a call. The simulator never loses etcd while a call is pending. The volumes under load were also rewritten too soon to

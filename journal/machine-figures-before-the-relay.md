@@ -5,7 +5,7 @@ version 0.2.0. [separate-machines.md](separate-machines.md) has what they led to
 
 ## 60 servers
 
-Commit bba8b7a, [deployed](../docs/deployment.md) from `bulkhead region generate`, with a shell loop in place of
+Commit bba8b7a, [deployed](../docs/operating/deployment.md) from `bulkhead region generate`, with a shell loop in place of
 systemd. Three zones each have 20 one-core servers and 3 two-core control hosts; two four-core hosts run
 the API. A server holds 80 fully written 64 MiB replicas and has room for 87. Its bandwidth is set to
 40 MB/s, so a zone's budget is 160 MB/s. Six machines apply 6,800 IOPS to 600 of the 2,400 volumes, with
@@ -21,7 +21,7 @@ writes fell within it, by at most 20 ms, and the clocks' offset was not measured
 | `monitor` | One host | Samples health four times a second, and all volumes' members once a second |
 | `meter` | Servers | Counts every packet sent from or to the recovery port, in 50 ms slots |
 | `fill` | Servers | Writes the volumes in full |
-| `load` | Load hosts | Runs the [load generator](../docs/load-generator.md) until SIGTERM, and reads back what it wrote |
+| `load` | Load hosts | Runs the [load generator](../docs/internals/load-generator.md) until SIGTERM, and reads back what it wrote |
 | `probe` | Servers | Records when each link returns in a heal |
 | `verify`, `digest` | Servers | After `bulkhead recovery pause`, reads every volume in full; then hashes the stopped server's replicas |
 | `report` | Any | Takes the records and the faults' times, prints the figures, and exits with 1 on a violation |

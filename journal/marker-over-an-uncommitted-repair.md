@@ -4,7 +4,7 @@ The simulator's seed 3268029 at ff4ca1d8 failed with `stuck_tenant`. With `--onl
 
 **Cause.** A member had the last intact copy of a block, and logged the write that repairs the pair. It was removed before its peer had that write.
 When a re-mirror later began on it, it marked the block, as it marks all blocks of its own uncommitted writes. The check that
-[sets a target aside](../docs/former-members.md#retained-images) took every marked block for a bad one, so the source's error marker replaced it.
+[sets a target aside](../docs/operating/former-members.md#retained-images) took every marked block for a bad one, so the source's error marker replaced it.
 
 **Fix.** On a former member, a block with that kind of mark counts as one that may be intact, unless the preserved head has the block.
 

@@ -13,7 +13,7 @@ recorded. That position trails the acknowledgements by up to 10 s, and by any ti
 ## Fix
 
 A restarted replica serves alone, or is a source, only with a witness, or once its peer has lost its data.
-[Replication](../docs/replication.md#restarts-and-old-disks) lists both. Three witnesses existed and only gave a cutover its proof: the
+[Replication](../docs/internals/replication.md#restarts-and-old-disks) lists both. Three witnesses existed and only gave a cutover its proof: the
 peer, the writer and a stored detach. Two are new, so that common sequences of faults need no operator: the node's own clean stop,
 and its record of the peer's exit.
 

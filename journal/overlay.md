@@ -8,7 +8,7 @@ up to two more. `storage-bench` counted 1.2 requests and 2.4 blocks for each wri
 
 A prototype without network, checksums or recovery compared five layouts. In place with batched
 metadata gave 13,200 writes a second, a full log 65,900 at 67% full but 10,500 at 92%, and sorted runs
-37,200 and 18,200. Aged Ceph gave 12,200. So this is sorted runs (docs/disk-format.md).
+37,200 and 18,200. Aged Ceph gave 12,200. So this is sorted runs (docs/internals/disk-format.md).
 
 ## Roofline
 
@@ -77,7 +77,7 @@ Both use one volume, and the two idle servers were draining their overlays to th
 ### A second series, with 16 KiB writes in runs while checkpoints fall behind
 
 Commit cd7484b against 48ff492 on another idle machine, with the same set. Both were aged for 60 s.
-[The method](../docs/methods/io.md#an-aged-set-of-12-gib) has the command and the conditions.
+[The method](../docs/reference/methods/io.md#an-aged-set-of-12-gib) has the command and the conditions.
 
 | Job | v0.1.0 | p99, ms | Overlay | p99, ms |
 |---|---|---|---|---|

@@ -5,7 +5,7 @@ peer would return, and a ranking of the whole queue several times a second.
 `grep -hE 'constexpr .* k[A-Z]\w* =' src/placement/* | wc -l` counted 106 constants before this
 change, 50 after it, and 52 with the planned moves and forecasts that followed. Snapshots added two. `Policy` went from 16 fields to 15,
 and has one more for the number of standbys. Some constants went because several
-timers now share the four of `timing.h`. [The manual](../docs/recovery.md#the-policy) has the result.
+timers now share the four of `timing.h`. [The manual](../docs/internals/recovery.md#the-policy) has the result.
 
 ## What replaced what
 

@@ -1,7 +1,7 @@
 # Replication protocol
 
 The problem: two replicas, no write acknowledged on one, and a storm in which 40,000 pairs break at
-once. The protocol is in `docs/replication.md`. This entry records what else was considered. The
+once. The protocol is in `docs/internals/replication.md`. This entry records what else was considered. The
 options were compared by argument and by the model checker, not by benchmark.
 
 ## Who wins a rejoin

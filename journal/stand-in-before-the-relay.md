@@ -4,7 +4,7 @@ These are the scenarios of version 0.2.0 with 1,000 servers on one machine. Thei
 
 ## Method
 
-The [`stand-in`](../docs/scenarios.md) is 1,000 server processes in three zones, with 40,000 volumes of 64 MiB
+The [`stand-in`](../docs/internals/scenarios.md) is 1,000 server processes in three zones, with 40,000 volumes of 64 MiB
 and 8% spare. Each figure is the last run of
 
 ```
@@ -15,8 +15,8 @@ The machine is a KVM guest with 32 AMD EPYC vCPUs, 125 GiB and Linux 7.3. Low-pr
 tests and a small cluster ran beside every run. Disks are files on tmpfs, so a flush costs nothing.
 Volumes store 512 KiB in zone `a` and 64 KiB elsewhere, 8.8 GB in all. The load is 15,000 IOPS on 10,000
 writers unless stated. The machine saturates at 50,000 IOPS, so the peak of 114,000 needs
-[separate machines](../docs/methods/machines.md). Before Linux 6.15,
-[idle links reconnect](../docs/recovery.md#reconnection) too, and a heal costs more than shown here.
+[separate machines](../docs/reference/methods/machines.md). Before Linux 6.15,
+[idle links reconnect](../docs/internals/recovery.md#reconnection) too, and a heal costs more than shown here.
 
 No run violated a check, except the naive control.
 
@@ -53,7 +53,7 @@ nothing limits its copies of these small volumes.
 | `power-blip` | 142 | |
 
 On the stand-in, `mass-loss` runs out of space, so its order is judged in the
-[region model](../docs/recovery.md#the-region-model). `bulkhead-region mass-loss --standby 0 --warm-up 5` gives a
+[region model](../docs/internals/recovery.md#the-region-model). `bulkhead-region mass-loss --standby 0 --warm-up 5` gives a
 mean stall of 74 s and an exposure of 27 million volume-seconds.
 
 ## The sick zone

@@ -48,7 +48,7 @@ and slow growth near the last harmful rate, it stays below 1.25. These two chang
 
 ## Measurements
 
-[The manual](../docs/write-stall.md#what-standbys-cost) has the table. Saturating 4 KiB writes keep 0.74 of their rate. While the streams last, the standbys are current when the burst ends, and a database after it loses nothing measurable.
+[The manual](../docs/concepts/write-stall.md#what-standbys-cost) has the table. Saturating 4 KiB writes keep 0.74 of their rate. While the streams last, the standbys are current when the burst ends, and a database after it loses nothing measurable.
 The target of twice the p99 is missed whenever a stream has overflowed, because the passes that follow triple it. That happened in one of three runs on the disk, and in both completed runs in memory, where the writes
 need about 400 MB/s and half of the budget is 500 MB/s. Grants were rounded up to a power of two, which [starved the last standbys](batching.md#what-was-kept).
 

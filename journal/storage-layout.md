@@ -10,7 +10,7 @@ which is one byte per block.
 
 ## Options
 
-- **Log and in-place checkpoint** (kept; docs/disk-format.md). A small write goes to the log and
+- **Log and in-place checkpoint** (kept; docs/internals/disk-format.md). A small write goes to the log and
   later to its place. Whole chunks are copy-on-write. The estimate was 12.5 us per block, or 80,000.
 - **Copy-on-write per block.** Each batch fills the holes of the emptiest 1 MiB zone, so data is
   written once and neighboring holes share a request. The prototype is

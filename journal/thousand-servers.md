@@ -1,6 +1,6 @@
 # What broke on the way to 1,000 servers
 
-All runs are the stand-in of `docs/scenarios.md` on one 32-core machine that builds and other tests
+All runs are the stand-in of `docs/internals/scenarios.md` on one 32-core machine that builds and other tests
 shared, at load averages of 80 to 250. Each figure is one run, so small differences mean nothing.
 No run gave a wrong read, a divergent replica, or a violation of P3 or P4. What broke was cost and
 policy.

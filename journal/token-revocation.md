@@ -23,7 +23,7 @@ call per zone and instance every 500 ms; a digest keeps the list out of the repl
 Majority writes with majority reads would leave no gap. But an instance that restarted while two of
 three zones were dark could then not serve the healthy one, which is the coupling that the API exists
 to prevent. So a zone is served once its own list is read, and only the calls that create or end
-credentials wait for a majority. `docs/security.md` states the remaining case.
+credentials wait for a majority. `docs/concepts/security.md` states the remaining case.
 
 A revocation names only an id, which does not reveal the token's expiry. A retention period shorter
 than the longest token would bring a token back, so revocations are kept for good.

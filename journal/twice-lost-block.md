@@ -9,7 +9,7 @@ seed showed that no disk had the acknowledged write any more. The former members
 removal, so only the block's checksum identified that copy. A new mirror received an error marker, which has no checksum. That mirror became
 the primary and copied to the former member, whose intact block was replaced with the marker.
 
-**Fix.** The target is [set aside](../docs/former-members.md#retained-images) before a marker replaces an intact block. That change
+**Fix.** The target is [set aside](../docs/operating/former-members.md#retained-images) before a marker replaces an intact block. That change
 was made for blocks of an earlier disk format, and also covers this sequence.
 
 **What remains.** The members cannot identify the block, so only an export reaches it. A marker could carry the source's checksum, but the log's

@@ -48,7 +48,7 @@ segment that nobody had written then waited for its second copy. The members now
 ## Cost and limits
 
 The first write takes two round trips and a flush in every segment. It waits for a segment without a live copy, and for the second
-copy of a degraded one that may have another writer; [Segments](../docs/segments.md#one-writer) has the cases.
+copy of a degraded one that may have another writer; [Segments](../docs/using/segments.md#one-writer) has the cases.
 
 ## Tests
 

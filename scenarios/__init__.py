@@ -1,4 +1,4 @@
-"""Failure scenarios on real processes, checked from outside the daemons (docs/scenarios.md)."""
+"""Failure scenarios on real processes, checked from outside (docs/internals/scenarios.md)."""
 
 import sys
 from pathlib import Path

@@ -75,7 +75,7 @@ def check_budget(run: Run) -> None:
 
 
 def discard_unproven_copies(run: Run) -> None:
-    """Acts as the operator for the kept copies that docs/former-members.md leaves to one.
+    """Acts as the operator for the kept copies that docs/operating/former-members.md leaves to one.
 
     A copy's later writes are unproven only if its former peer has restarted. Any other kept copy
     stays, and counts as a leak.

@@ -1,4 +1,4 @@
-# Apply with `kubectl apply -k`. See docs/kubernetes.md.
+# Apply with `kubectl apply -k`. See docs/using/kubernetes.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [driver.yaml, controller.yaml, node.yaml]

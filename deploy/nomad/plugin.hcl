@@ -1,5 +1,5 @@
 # Runs the host's `bulkhead csi`. Start it once with -var type=node and once with -var type=controller.
-# See docs/kubernetes.md#nomad.
+# See docs/using/kubernetes.md#nomad.
 variable "type" {
   type = string
 }

@@ -1,1 +1,1 @@
-"""Load, metering and evaluation for a region on separate machines (docs/methods/machines.md)."""
+"""Load, metering and evaluation on separate machines (docs/reference/methods/machines.md)."""

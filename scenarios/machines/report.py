@@ -13,7 +13,7 @@ from scenarios.machines.records import read_records
 from scenarios.machines.zone import Fault, Zone
 from scenarios.measures import compute_longest_stall, summarize_stalls
 
-# The part of the default budget that copies may use (docs/recovery.md).
+# The part of the default budget that copies may use (docs/internals/recovery.md).
 COPY_SHARE = 0.936
 
 

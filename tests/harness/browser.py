@@ -46,7 +46,7 @@ class OperatorPage:
 
 
 def trust_ca(home_directory: Path, ca_path: Path) -> None:
-    """The steps of docs/operator-page.md."""
+    """The steps of docs/operating/operator-page.md."""
     database = home_directory / ".pki" / "nssdb"
     database.mkdir(parents=True)
     subprocess.run(["certutil", "-d", f"sql:{database}", "-A", "-t", "C,,", "-n", "bulkhead",

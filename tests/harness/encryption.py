@@ -1,4 +1,4 @@
-"""The formats of docs/encryption.md on OpenSSL, which shares no code with the program's cipher."""
+"""The formats of docs/using/encryption.md on OpenSSL, which shares no code with the program."""
 
 import base64
 import hashlib

@@ -1,4 +1,4 @@
-"""The steps of "Two or three members are lost" in docs/etcd-recovery.md."""
+"""The steps of "Two or three members are lost" in docs/operating/etcd-recovery.md."""
 
 import json
 import shutil

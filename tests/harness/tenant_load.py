@@ -11,7 +11,7 @@ from harness.cluster import Cluster
 
 
 class TenantLoad:
-    """Runs `bulkhead-load` (docs/load-generator.md) in the background, as a client on agent-1.
+    """Runs `bulkhead-load` (docs/internals/load-generator.md) as a background client on agent-1.
 
     `volumes` are attach replies or {"nbd_uri": ...}. `options` are those of the program, such as
     iops=1000 and prefill="1MiB". Entering the context waits until the prefill is complete.

@@ -220,7 +220,7 @@ def check_contents(record: Record) -> Iterator[str]:
 
 
 def check_kept_copies(record: Record) -> Iterator[str]:
-    """Only the causes in docs/former-members.md may leave a copy for an operator to discard."""
+    """Only the causes in docs/operating/former-members.md may leave a copy to an operator."""
     for copy in record.kept_copies:
         # A cutover lacks proof only if its source has restarted. An image may be of any age.
         may_lack_proof = copy.reason == "later_writes" and copy.restarted_servers - {copy.server}

@@ -15,7 +15,7 @@ from independent.record import Kind
 from independent.testbed import ZONE, Testbed
 from independent.writer_faults import run_pending_fence_episode
 
-# The order of docs/upgrading.md.
+# The order of docs/operating/upgrading.md.
 ROLES = ("controller", "placement", "server", "api", "agent")
 FEATURE_LEVEL = 4
 

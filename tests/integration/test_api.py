@@ -278,7 +278,8 @@ def test_late_drain_does_not_undo_a_later_resume(cluster: Cluster) -> None:
 
 
 def test_examples_in_the_documentation_run(cluster: Cluster, tmp_path: Path) -> None:
-    blocks = re.findall(r"```sh\n(.*?)```", (REPOSITORY_ROOT / "docs/api.md").read_text(), re.S)
+    page = (REPOSITORY_ROOT / "docs/reference/api.md").read_text()
+    blocks = re.findall(r"```sh\n(.*?)```", page, re.S)
     result = subprocess.run(
         ["bash", "-euo", "pipefail", "-c", "\n".join(blocks)], cwd=tmp_path, text=True,
         env=os.environ | {"BULKHEAD_CONFIG": str(cluster.config_path)}, capture_output=True)

@@ -22,7 +22,7 @@ def list_commands(prefix=()):
 
 
 def test_every_command_has_json_an_example_and_documentation():
-    reference = (REPOSITORY_ROOT / "docs/cli.md").read_text()
+    reference = (REPOSITORY_ROOT / "docs/reference/cli.md").read_text()
     commands = list_commands()
     assert ("dev", "up") in commands
     for words, text in commands.items():

@@ -318,7 +318,8 @@ def test_packages_run_the_demo_without_root_and_build_the_example(shared_cluster
             check=True)
         for package in root.glob("*.deb"):
             subprocess.run(["dpkg", "--extract", package, root], check=True)
-        for path in ("lib/systemd/system/bulkhead@.service", "share/doc/bulkhead/docs/cli.md",
+        for path in ("lib/systemd/system/bulkhead@.service",
+                     "share/doc/bulkhead/docs/reference/cli.md",
                      "share/bash-completion/completions/bulkhead"):
             assert (root / "usr" / path).stat().st_size > 0
 

@@ -65,14 +65,14 @@ def test_every_alert_has_a_passing_rule_test_and_a_runbook():
     subprocess.run(["promtool", "test", "rules", test_path], check=True)
     names = {rule["alert"] for rule in list_rules()}
     assert set(re.findall(r'alertname="(\w+)"', test_path.read_text())) == names
-    runbooks = (REPOSITORY_ROOT / "docs" / "runbooks.md").read_text()
+    runbooks = (REPOSITORY_ROOT / "docs/operating/runbooks.md").read_text()
     assert set(re.findall(r"^## (Bulkhead\w+)$", runbooks, re.MULTILINE)) == names
 
 
 @pytest.mark.sanitize
 def test_every_daemon_serves_valid_metrics_to_a_monitor_only(start_cluster, tmp_path):
     cluster = start_cluster(metrics=True, servers_per_zone=2, shards=2)
-    documentation = (REPOSITORY_ROOT / "docs" / "monitoring.md").read_text()
+    documentation = (REPOSITORY_ROOT / "docs/operating/monitoring.md").read_text()
     for process in list_daemons(cluster):
         wait_until(lambda: request_endpoint(cluster, process, "/healthz") == (200, "ok\n"),
                    f"{process.name} is healthy")

@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, under verified load. Timings are printed, not asserted."""
+"""The procedures of docs/operating/operations.md, under verified load. No timing is asserted."""
 
 import shlex
 import subprocess

@@ -41,7 +41,7 @@ def check_file_system(uri, directory):
 
 
 def list_disk_options(uri, name, reconnect_delay_seconds):
-    """Those of docs/attaching.md."""
+    """Those of docs/using/attaching.md."""
     return [
         "-blockdev",
         f"driver=nbd,node-name={name},server.type=unix,server.path={uri.partition('socket=')[2]},"

@@ -1,4 +1,4 @@
-"""A running QEMU guest learns of a volume's new size, by the commands of docs/attaching.md."""
+"""A QEMU guest learns of a volume's new size, by the commands of docs/using/attaching.md."""
 
 import json
 import re
@@ -22,7 +22,7 @@ def run_monitor_commands(socket_path, commands):
 def test_running_guest_uses_the_space_of_a_grown_volume(shared_cluster, volume_name, tmp_path):
     shared_cluster.create_volume(volume_name, MIB)
     uri = shared_cluster.attach_volume(volume_name)
-    page = (REPOSITORY_ROOT / "docs/attaching.md").read_text()
+    page = (REPOSITORY_ROOT / "docs/using/attaching.md").read_text()
     page = page.replace("SOCKET", uri.partition("socket=")[2]).replace("SIZE_BYTES", str(2 * MIB))
     options = " ".join(re.findall(r"^-(?:blockdev|device) .*", page, re.MULTILINE)).split()
     with LinuxGuest(tmp_path, [*options, "-qmp", f"unix:{tmp_path}/qmp,server,nowait"]) as guest:

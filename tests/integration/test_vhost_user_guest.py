@@ -30,7 +30,7 @@ READ_EACH_QUEUE = ("for mask in 1 2; do taskset $mask dd if=/dev/vda of=/dev/nul
 
 
 def list_device_options(socket_path):
-    """Those of docs/vhost-user-blk.md."""
+    """Those of docs/using/vhost-user-blk.md."""
     return ["-smp", "2", "-machine", "memory-backend=memory",
             "-object", f"memory-backend-memfd,id=memory,size={MEMORY_SIZE},share=on",
             "-chardev", f"socket,id=db,path={socket_path},reconnect=1",

@@ -135,7 +135,7 @@ def explain_volume(cluster: Cluster, name: str) -> Any:
 
 
 def test_operator_promotes_the_last_surviving_copy(start_cluster: Callable[..., Cluster]) -> None:
-    """Follows "Both replicas are lost" of docs/runbooks.md."""
+    """Follows "Both replicas are lost" of docs/operating/runbooks.md."""
     cluster = start_cluster(servers_per_zone=4)
     cluster.create_volume("db", MIB)
     old_handle = connect_nbd(cluster.attach_volume("a/db"))
