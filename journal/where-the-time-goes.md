@@ -59,3 +59,9 @@ Its last writer's copy was first seen at 64 s, ten seconds after the budget had 
 1. Only a copy that exists before the failure removes the 23.7 s. That is the work on credits and streaming standbys.
 2. For a fully written zone, the budget should go to more copies at lower rates once the granted copies fall short of their grants. That would bring the 90% from 48 s towards 25 s.
 3. The sources with the most remaining time should be served first while the budget is scarce. That addresses the tail of 19.5 s.
+
+## With standbys
+
+**The question for separate machines.** One machine carries the standbys' streams only with the load cut to a thirteenth and the outage to 64 s. Does the loss of a domain meet its target with a writer on every volume,
+the peak load, and handshakes and disks that are not shared? What do the standbys cost when each has a disk of its own? The burst of cutovers grows with the zone, so the run needs one whole zone of 333 servers.
+A rehearsal on nine servers checks the steps first.

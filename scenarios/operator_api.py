@@ -10,6 +10,7 @@ from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlencode
 
 from harness.namespace import enter_namespace
 
@@ -67,10 +68,10 @@ class OperatorApi:
     def list_servers(self, zone: str = "a") -> Any:
         return self.call("GET", f"/v1/zones/{zone}/servers")
 
-    def list_volumes(self, zone: str = "a", server_name: str | None = None) -> Listing:
+    def list_volumes(self, zone: str = "a", **filters: str) -> Listing:
+        """`filters` are further query parameters, such as `server`."""
         listing = Listing(time.monotonic(), {})
-        server_filter = f"&server={server_name}" if server_name else ""
-        path = first_path = f"/v1/volumes?zone={zone}&page_size=1000{server_filter}"
+        path = first_path = "/v1/volumes?" + urlencode({"zone": zone, "page_size": 1000, **filters})
         while True:
             page = self.call("GET", path)
             if page["unreachable_zones"]:

@@ -30,10 +30,9 @@ OPTIONS: dict[str, Any] = {
     "--zone": {},
     "--tls-directory": {"type": Path, "default": None,
                         "help": "an agent's three PEM files; default: use the local agent"},
-    "--no-server-filter": {"action": "store_true", "default": False,
-                           "help": "list all volumes, as the API of version 0.2.0 requires"},
     "--fill-bytes": {"type": int, "default": None, "help": "of each volume; default: all"},
-    "--share": {"type": int, "nargs": 2, "default": [0, 1], "metavar": ("INDEX", "COUNT")},
+    "--name-prefix": {"default": tenants.NAME_PREFIX, "help": "of this machine's volumes"},
+    "--seed": {"type": int, "default": 1},
     "--writer-fraction": {"type": float, "default": 0.25},
     "--iops-per-volume": {"type": float, "default": 2.9, "help": "idle volumes included"},
     "--ports": {"type": int, "nargs": 2, "metavar": ("FIRST", "LAST")},
@@ -44,7 +43,7 @@ OPTIONS: dict[str, Any] = {
     "--fault": {"help": "the name of a table of --faults"},
     "--injected-bugs": {"nargs": "+", "default": [], "help": "those that the daemons ran with"},
 }
-TENANT_FLAGS = "--client --zone --tls-directory --no-server-filter --fill-bytes"
+TENANT_FLAGS = "--client --zone --tls-directory --fill-bytes"
 COMMANDS = (
     ("generate", "generate a region with several servers on each machine",
      "--inventory --region --servers-per-host --server-settings"),
@@ -54,7 +53,7 @@ COMMANDS = (
     ("verify", "read the volumes whose primary is on this machine", f"--host {TENANT_FLAGS}"),
     ("digest", "hash the replicas of this machine's stopped servers", "--host"),
     ("load", "apply verified load until SIGTERM",
-     f"{TENANT_FLAGS} --share --writer-fraction --iops-per-volume"),
+     f"{TENANT_FLAGS} --name-prefix --seed --writer-fraction --iops-per-volume"),
     ("meter", "count the recovery traffic that this machine sends", "--zone --ports --interface"),
     ("probe", "record when the links of this machine's server return", "--host --hosts --seconds"),
     ("monitor", "sample a zone's state", "--client --zone"),
@@ -79,8 +78,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def create_tenant(arguments: argparse.Namespace) -> tenants.Tenant:
-    return tenants.Tenant(arguments.client, arguments.zone, arguments.tls_directory,
-                          not arguments.no_server_filter)
+    return tenants.Tenant(arguments.client, arguments.zone, arguments.tls_directory)
 
 
 def main() -> int:
@@ -101,8 +99,9 @@ def main() -> int:
         case "digest":
             tenants.record_digests(arguments.host.read_server_configs(), directory)
         case "load":
-            tenants.apply_load(create_tenant(arguments), arguments.share, arguments.writer_fraction,
-                               arguments.iops_per_volume, arguments.fill_bytes, directory)
+            tenants.apply_load(create_tenant(arguments), arguments.name_prefix, arguments.seed,
+                               arguments.writer_fraction, arguments.iops_per_volume,
+                               arguments.fill_bytes, directory)
         case "meter":
             links.meter_traffic(arguments.zone, arguments.ports, arguments.interface, directory)
         case "probe":

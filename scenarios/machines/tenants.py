@@ -27,8 +27,8 @@ WRITE_SAMPLE_COUNT = 400_000
 FILL_REQUEST_SIZE = "256KiB"
 
 
-def list_tenant_volumes(api: OperatorApi, zone: str, server_name: str | None = None) -> list[Any]:
-    volumes = api.list_volumes(zone, server_name).volumes.values()
+def list_tenant_volumes(api: OperatorApi, zone: str, **filters: str) -> list[Any]:
+    volumes = api.list_volumes(zone, **filters).volumes.values()
     return sorted((volume for volume in volumes if volume["name"].startswith(NAME_PREFIX)),
                   key=itemgetter("id"))
 
@@ -40,14 +40,12 @@ class Tenant:
     config_path: Path
     zone: str
     tls_directory: Path | None
-    has_server_filter: bool
 
-    def list_volumes(self, server_name: str | None = None) -> list[Any]:
+    def list_volumes(self, **filters: str) -> list[Any]:
         """Retries, because the API sheds calls when hundreds of machines start together."""
         while True:
             try:
-                return list_tenant_volumes(OperatorApi(self.config_path), self.zone,
-                                           server_name if self.has_server_filter else None)
+                return list_tenant_volumes(OperatorApi(self.config_path), self.zone, **filters)
             except ApiUnavailableError as error:
                 logging.warning("%s", error)
             time.sleep(random.uniform(1, 3))
@@ -60,7 +58,7 @@ class Tenant:
             self._change_attachment(volume["id"], "detach")
 
     def run_generator(self, attachments: Sequence[Any], *options: object) -> Any:
-        """Returns the generator's report. SIGTERM ends its load phase."""
+        """Returns the generator's report. SIGTERM ends its load phase, and SIGUSR1 sets a mark."""
         if self.tls_directory is not None:
             options += ("--tls-directory", self.tls_directory)
         with tempfile.TemporaryDirectory() as directory:
@@ -69,7 +67,8 @@ class Tenant:
             command = (BINARY_DIRECTORY / "bulkhead-load", "--volumes", volume_path, "--output",
                        report_path, "--threads", 1, *options)
             with subprocess.Popen([str(argument) for argument in command]) as generator:
-                signal.signal(signal.SIGTERM, lambda *_: generator.terminate())
+                for number in (signal.SIGTERM, signal.SIGUSR1):
+                    signal.signal(number, lambda number, _: generator.send_signal(number))
             return json.loads(report_path.read_text())
 
     def _change_attachment(self, volume_id: str, verb: str) -> Any:
@@ -91,7 +90,7 @@ def sweep_volumes(
     is_filled: bool,
 ) -> None:
     """Fills, unless `is_filled`, and reads back the volumes whose primary is one of `servers`."""
-    volumes = [volume for server in servers for volume in tenant.list_volumes(server["name"])
+    volumes = [volume for server in servers for volume in tenant.list_volumes(server=server["name"])
                if volume["primary"] == server["name"]]
     if not volumes:
         return
@@ -116,16 +115,15 @@ def record_digests(servers: Sequence[Any], output_directory: Path) -> None:
 
 
 def apply_load(
-    tenant: Tenant, share: Sequence[int], writer_fraction: float, iops_per_volume: float,
+    tenant: Tenant, name_prefix: str, seed: int, writer_fraction: float, iops_per_volume: float,
     fill_size: int | None, output_directory: Path,
 ) -> None:
-    """Runs until SIGTERM. `share` is this machine's index and the number of load machines."""
-    share_index, share_count = share
-    volumes = tenant.list_volumes()[share_index::share_count]
-    writers = random.Random(share_index).sample(volumes, round(writer_fraction * len(volumes)))
+    """Runs until SIGTERM. SIGUSR1 makes every writer write at once."""
+    volumes = tenant.list_volumes(search=name_prefix)
+    writers = random.Random(seed).sample(volumes, round(writer_fraction * len(volumes)))
     with tenant.attach_volumes(writers) as attachments:
         record_load(output_directory, tenant.run_generator(
-            attachments, "--iops", iops_per_volume * len(volumes), "--seed", share_index,
+            attachments, "--iops", iops_per_volume * len(volumes), "--seed", seed, "--write-at-mark",
             "--record-writes", "--stall-threshold", "100ms", "--progress-timeout", "300s",
             *(["--working-set", f"{fill_size}B"] if fill_size else [])))
 
