@@ -39,6 +39,12 @@ constexpr double kUnhurriedShare = 0.5;
 constexpr std::uint64_t kLongCopyBytes = 384 * kMiB;
 // The part of the budget that current streams may hold unused, so that a burst need not wait.
 constexpr std::uint64_t kIdleStreamDivisor = 8;
+// A stream that starves must later send the whole chunk of each write. Moves therefore leave the
+// streams up to this part of the budget, and this part of a link unless a writer needs it.
+constexpr double kStreamBudgetShare = 0.25;
+constexpr double kStreamLinkShare = 0.1;
+// An evicted standby's pair may need a whole copy next, so such a target ranks as full and busy.
+constexpr double kEvictionPenalty = 2;
 // A standby or a cached copy is current if it lacks at most this part of the data.
 constexpr std::uint64_t kCurrentCopyDivisor = 8;
 
@@ -100,6 +106,12 @@ bool can_store(const Task& task, const Node& node) {
 
 std::uint64_t get_thin_bytes(const Task& task) {
   return placement::get_thin_bytes(task.size_bytes, task.stored_bytes);
+}
+
+bool evicts_standby(const Task& task, const Node& node) {
+  return node.space.can_overcommit() && node.space.get_standby_bytes() > 0 &&
+         node.space.get_unreserved_thin_room_bytes() <
+             node.space.get_standby_bytes() + task.stored_bytes;
 }
 
 bool has_room(const Task& task, const Node& node) {
@@ -211,6 +223,9 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
   const std::size_t examined_count =
       queue_.visit_ready_tasks(priority, is_in_slice, [&](Task& task) {
         if (get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate) return kStop;
+        // A degraded pair further down may use what a move must leave.
+        if (get_rate_within(get_spare_peak_rate(priority, get_withheld_rate(task))) < kMinimumRate)
+          return priority == Priority::kMove ? kStop : kContinue;
         // A sealed pair is never preempted, and slices bound the standbys.
         if (!task.is_cutting_over() && !task.is_standby()) {
           if (copy_count >= policy_.copies_per_class) {
@@ -232,10 +247,11 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
             task.is_standby() && queue_.get_demand().background_move_count > 0;
         move_share_ = yields_to_moves ? 1 - kUnhurriedShare : 0;
         charge_factor_ = task.is_standby() && priority == Priority::kBackground ? slice_.count : 1;
+        stream_share_ = task.is_streaming() ? kStreamLinkShare : 0;
         task.wait_reason = get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate
                                ? WaitReason::kBudget
                                : plan_task(task, now).value_or(WaitReason::kBudget);
-        move_share_ = 0;
+        move_share_ = stream_share_ = 0;
         charge_factor_ = 1;
         if (is_blocking(task.wait_reason) ||
             task.links.source.has_value() == task.assignment.has_value()) {
@@ -299,7 +315,7 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   if (task.is_standby()) {
     assignment.standby_rate =
         choose_standby_rate(compute_standby_need(assignment),
-                            assignment.is_stream_current ? assignment.standby_rate : 0);
+                            assignment.is_stream_current() ? assignment.standby_rate : 0);
   }
   if (take_spare_stream_rate(task)) return std::nullopt;
   Load& outbound = get_outbound_load(assignment.source);
@@ -317,7 +333,7 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   const Node& target = zone_.get_node(assignment.target);
   grant.may_overcommit =
       may_overcommit(task, target) || (target.space.is_thin_provisioned() && !task.is_standby());
-  Allocation allocation{plan_.size(), task.priority};
+  Allocation allocation{plan_.size(), task.priority, get_withheld_rate(task)};
   if (assignment.usable_rate != 0 && !task.is_standby())
     allocation.usable_rate = std::max(assignment.usable_rate, kMinUsableRate);
   const std::uint64_t requested_rate = get_requested_rate(task);
@@ -335,7 +351,7 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
     expansions_.push_back(allocation);
   }
   grant.base_rate = grant.rate;
-  if (task.is_standby() && assignment.is_stream_current) {
+  if (task.is_standby() && assignment.is_stream_current()) {
     spare_stream_rates_[assignment.source] +=
         subtract_saturating(grant.rate, compute_standby_need(assignment));
   }
@@ -358,7 +374,7 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
 // the others have enough to spare, and a zone with a small budget can have any number of them.
 bool CopyPlanner::take_spare_stream_rate(const Task& task) {
   const Assignment& assignment = *task.assignment;
-  if (!task.is_standby() || !assignment.is_stream_current) return false;
+  if (!task.is_standby() || !assignment.is_stream_current()) return false;
   std::uint64_t& spare_rate = spare_stream_rates_[assignment.source];
   const std::uint64_t need = compute_standby_need(assignment);
   if (spare_rate <= need + limits_->zone_peak_rate / kIdleStreamDivisor / limits_->node_caps.size())
@@ -372,16 +388,18 @@ void CopyPlanner::raise_grant(Grant& grant, Allocation& allocation, std::uint64_
   Load& outbound = get_outbound_load(grant.source);
   Load& inbound = get_inbound_load(grant.target);
   const std::uint64_t old_peak_rate = get_peak_rate(grant.rate);
-  const std::uint64_t offered_rate =
-      std::min({requested_rate, get_rate_within(get_spare_peak_rate(priority) + old_peak_rate),
-                allocation.link_rate + get_spare_rate(grant.source, outbound, priority),
-                allocation.link_rate + get_spare_rate(grant.target, inbound, priority)});
+  const std::uint64_t offered_rate = std::min(
+      {requested_rate,
+       get_rate_within(get_spare_peak_rate(priority, allocation.withheld_rate) + old_peak_rate),
+       allocation.link_rate + get_spare_rate(grant.source, outbound, priority),
+       allocation.link_rate + get_spare_rate(grant.target, inbound, priority)});
   if (offered_rate < grant.rate + kMinimumRate) return;
   const std::uint64_t added_link_rate = subtract_saturating(offered_rate, allocation.link_rate);
   allocation.link_rate += added_link_rate;
   for (Load* load : {&outbound, &inbound}) {
     load->rate += added_link_rate;
     if (priority <= Priority::kWriter) load->writer_rate += added_link_rate;
+    if (priority != Priority::kBackground) load->foreground_rate += added_link_rate;
   }
   const std::uint64_t rate = std::min(offered_rate, allocation.usable_rate);
   const std::uint64_t added_peak_rate = charge_factor_ * (get_peak_rate(rate) - old_peak_rate);
@@ -390,10 +408,21 @@ void CopyPlanner::raise_grant(Grant& grant, Allocation& allocation, std::uint64_
   grant.rate = rate;
 }
 
-std::uint64_t CopyPlanner::get_spare_peak_rate(Priority priority) const {
+// Background moves share their class with the standbys already.
+std::uint64_t CopyPlanner::get_withheld_rate(const Task& task) const {
+  if (task.is_degraded() || task.priority == Priority::kPinned ||
+      task.priority == Priority::kBackground || task.move->reason == MoveReason::kMakeRoom) {
+    return 0;
+  }
+  return std::min(queue_.get_demand().stream_rate,
+                  scale_rate(limits_->zone_peak_rate, kStreamBudgetShare));
+}
+
+std::uint64_t CopyPlanner::get_spare_peak_rate(Priority priority,
+                                               std::uint64_t withheld_rate) const {
   const std::uint64_t limit = limits_->zone_peak_rate;
-  const std::uint64_t spare =
-      subtract_saturating(limit - scale_rate(limit, withheld_share_), planned_peak_rate_);
+  const std::uint64_t spare = subtract_saturating(limit - scale_rate(limit, withheld_share_),
+                                                  planned_peak_rate_ + withheld_rate);
   if (priority != Priority::kBackground) return spare;
   return std::min(spare, subtract_saturating(scale_rate(limit, kUnhurriedShare * (1 - move_share_)),
                                              background_peak_rate_)) /
@@ -411,7 +440,8 @@ std::uint64_t CopyPlanner::get_spare_rate(NodeIndex node, const Load& load,
     limit = std::clamp(load.writer_rate + scale_rate(cap, kExposedShare), limit, cap);
   }
   if (priority == Priority::kBackground) {
-    limit = scale_rate(limit, kUnhurriedShare * (1 - move_share_));
+    limit = std::max(scale_rate(limit, kUnhurriedShare * (1 - move_share_)),
+                     std::min(cap, load.foreground_rate + scale_rate(cap, stream_share_)));
   }
   return subtract_saturating(scale_rate(limit, link_share_), load.rate);
 }
@@ -441,8 +471,14 @@ std::uint64_t CopyPlanner::get_requested_rate(const Task& task) const {
   if (task.is_standby()) return assignment.standby_rate;
   const auto bytes = static_cast<double>(
       std::clamp(assignment.initial_bytes, task.get_short_copy_bytes() / 4, kMaxVolumeSize));
-  const std::uint64_t rate = std::max(
+  std::uint64_t rate = std::max(
       kEfficientRate, static_cast<std::uint64_t>(link_share_ * bytes / minimum_copy_seconds_));
+  // Most promotions send nothing, and only wait for round trips. They therefore run side by side.
+  if (assignment.initial_bytes <= task.get_short_copy_bytes()) {
+    const std::uint64_t fair_rate =
+        limits_->zone_peak_rate / std::max(queue_.get_demand().waiting_writer_count, 1UL);
+    rate = std::min(rate, std::max(kMinStandbyRate, std::bit_floor(fair_rate)));
+  }
   if (!assignment.is_cutting_over || assignment.remaining_bytes > 0) return rate;
   return std::max(kMinimumRate,
                   std::min(rate, limits_->node_caps[assignment.source]) / kNegligibleDivisor);
@@ -618,6 +654,8 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
     }
     case MoveReason::kOvercommit:
       return is_unloading_target(replaced, source, node);
+    case MoveReason::kSlowServer:
+      return node.keeps_standbys(task.pair_id, task.get_occupied_bytes());
     case MoveReason::kRequested:
       return node.server != replaced.server;
     default:
@@ -679,7 +717,8 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
     }
     return static_cast<double>(
                std::max(load.rate, ledger_.get_inbound_rate(limits_->get_link(node.index)))) /
-           static_cast<double>(limits_->node_caps[node.index]);
+               static_cast<double>(limits_->node_caps[node.index]) +
+           (evicts_standby(task, node) ? kEvictionPenalty : 0);
   };
   const std::optional<NodeIndex> target =
       selector_.select_node(is_thin ? 0 : task.get_occupied_bytes(), {&source}, affinity, get_load);

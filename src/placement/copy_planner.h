@@ -42,7 +42,8 @@ class CopyPlanner {
   // One direction of one server, in the current pass.
   struct Load {
     std::uint64_t rate = 0;
-    std::uint64_t writer_rate = 0;  // The part of `rate` that writers wait for.
+    std::uint64_t writer_rate = 0;      // The part of `rate` that writers wait for.
+    std::uint64_t foreground_rate = 0;  // The part of `rate` that is not in the background.
     std::uint32_t copy_count = 0;
     bool has_probe = false;
   };
@@ -50,6 +51,7 @@ class CopyPlanner {
   struct Allocation {
     std::size_t plan_index = 0;
     Priority priority = Priority::kPinned;
+    std::uint64_t withheld_rate = 0;  // The part of the budget that it leaves to the streams.
     std::uint64_t useful_rate = 0;
     // What the copy cannot use stays in the budget. It still holds `link_rate` of both links: a
     // further copy there would only slow it down.
@@ -91,7 +93,9 @@ class CopyPlanner {
   [[nodiscard]] bool is_space_reserved(const Task& task) const;
   [[nodiscard]] bool is_probe(const Assignment& assignment) const;
   [[nodiscard]] std::uint64_t get_requested_rate(const Task& task) const;
-  [[nodiscard]] std::uint64_t get_spare_peak_rate(Priority priority) const;
+  [[nodiscard]] std::uint64_t get_withheld_rate(const Task& task) const;
+  [[nodiscard]] std::uint64_t get_spare_peak_rate(Priority priority,
+                                                  std::uint64_t withheld_rate = 0) const;
   [[nodiscard]] std::uint64_t get_spare_rate(NodeIndex node, const Load& load,
                                              Priority priority) const;
   [[nodiscard]] bool is_saturated(NodeIndex node, const Load& load, Priority priority) const;
@@ -126,6 +130,8 @@ class CopyPlanner {
   double withheld_share_ = 0;
   // The fraction of the background class's limits that the task being planned leaves to moves.
   double move_share_ = 0;
+  // The fraction of each cap that the task being planned may use beside the classes above it.
+  double stream_share_ = 0;
   // The fraction of each cap and of each requested rate that the class being planned is offered.
   double link_share_ = 1;
   std::optional<std::uint64_t> exhausted_rate_;

@@ -207,6 +207,12 @@ struct Node {
   [[nodiscard]] bool keeps_snapshot_room(PairId pair_id, std::uint64_t size_bytes) const {
     return get_room_for(pair_id) >= size_bytes + space.get_snapshot_margin();
   }
+  // Whether the replica's size would evict at most a few standbys. One that exactly fills the disk
+  // evicts all of them.
+  [[nodiscard]] bool keeps_standbys(PairId pair_id, std::uint64_t size_bytes) const {
+    constexpr std::uint64_t kToleratedBytes = 4 * get_standby_provisioned_size(kMaxVolumeSize);
+    return get_room_for(pair_id) + kToleratedBytes >= size_bytes + space.get_standby_margin();
+  }
   // What a copy to this node would send, from a source with these figures.
   [[nodiscard]] std::uint64_t estimate_missing_bytes(PairId pair_id, std::uint64_t stored_bytes,
                                                      std::uint64_t last_sequence) const {

@@ -34,7 +34,6 @@ std::uint64_t get_rate_within(std::uint64_t peak_rate) {
 // Most standbys are nearly idle, and the rate that they hold unused is missing for those that have
 // yet to start.
 std::uint64_t choose_standby_rate(std::uint64_t needed_rate, std::uint64_t previous_rate) {
-  constexpr std::uint64_t kMinStandbyRate = 64 * kKiB;
   const std::uint64_t rate = std::bit_ceil(std::clamp(needed_rate, kMinStandbyRate, kTiB));
   return 2 * rate == previous_rate ? previous_rate : rate;
 }

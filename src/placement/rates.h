@@ -14,6 +14,7 @@ std::uint64_t get_rate_within(std::uint64_t peak_rate);
 
 // No copy is granted less: it would take longer than a grant's term to send one block.
 inline constexpr std::uint64_t kMinimumRate = 4 * kKiB;
+inline constexpr std::uint64_t kMinStandbyRate = 64 * kKiB;  // What an idle standby asks for.
 
 // A power of two that covers `needed_rate`. It stays at `previous_rate` if that is only one step
 // higher, because a sampled write rate varies, and each change costs a message and a confirmation.

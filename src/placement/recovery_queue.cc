@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "common/prefetch.h"
+#include "placement/rates.h"
 
 namespace bulkhead::placement {
 namespace {
@@ -120,7 +121,11 @@ void RecoveryQueue::add_demand(Task& task) {
   }
   if (task.is_standby()) {
     demand.standby_count = 1;
-    if (task.assignment && task.assignment->is_stream_current) demand.current_standby_count = 1;
+    if (task.assignment && task.assignment->is_stream_current()) demand.current_standby_count = 1;
+    // Its need is half as much again as its writes, and is rounded up to a power of two.
+    if (task.is_streaming())
+      demand.stream_rate =
+          get_peak_rate(std::max(kMinStandbyRate, 3 * task.assignment->written_bytes_per_second));
   }
   if (task.is_degraded()) {
     demand.degraded_count = 1;

@@ -66,7 +66,9 @@ void SpaceAccount::apply_report(const pb::NodeReport& report, Time now) {
   std::uint64_t provisioned_bytes = report.provisioned_bytes();
   std::uint64_t released_bytes = 0;
   for (const pb::CandidateReport& candidate : report.candidates()) {
-    released_bytes += release(PairId(candidate.volume_id()));
+    // A thin standby that a move is about to take over holds none of the reserved space yet.
+    if (!candidate.is_standby() || !can_overcommit())
+      released_bytes += release(PairId(candidate.volume_id()));
     if (candidate.is_standby() && !report.has_changes())
       provisioned_bytes = subtract_saturating(provisioned_bytes, candidate.size_bytes());
   }

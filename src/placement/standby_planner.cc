@@ -281,6 +281,10 @@ std::optional<std::vector<PairId>> StandbyPlanner::list_displaced(const Option& 
   std::vector<PairId> pair_ids;
   const std::uint64_t cost = get_cost(option, target);
   if (cost == 0) return pair_ids;
+  const std::uint64_t margin =
+      target.space.get_standby_margin(get_standby_provisioned_size(option.replica.size_bytes));
+  if (target.space.get_free_bytes() < margin && target.find_copy(option.replica.pair_id) == nullptr)
+    return std::nullopt;
   const auto get_planned_bytes = [this](const Node& node) {
     const auto planned = planned_bytes_.find(node.index);
     return planned == planned_bytes_.end() ? 0 : planned->second;

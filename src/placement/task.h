@@ -102,11 +102,13 @@ struct Assignment {
   std::uint64_t usable_rate = 0;   // See CopyReport.usable_bytes_per_second.
   bool is_cutting_over = false;
   bool has_target_answered = false;
-  bool is_stream_current = false;
+  pb::CopyReport::StreamState stream_state = pb::CopyReport::NO_STREAM;
   pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;  // Of the last planned grant.
   NodeHealth target_health =
       NodeHealth::kHealthy;        // As it was reported when the target was chosen.
   bool is_fallback_route = false;  // The healthier member has found no target.
+
+  [[nodiscard]] bool is_stream_current() const { return stream_state == pb::CopyReport::CURRENT; }
 };
 
 // A pair of nodes between which a copy has just failed.
@@ -128,6 +130,7 @@ struct Demand {
   std::uint64_t waiting_writer_count = 0;
   std::uint64_t standby_count = 0;
   std::uint64_t current_standby_count = 0;
+  std::uint64_t stream_rate = 0;            // About what the streams' grants add up to.
   std::uint64_t background_move_count = 0;  // Those that are ready and have started.
 
   void operator+=(const Demand& other) {
@@ -138,6 +141,7 @@ struct Demand {
     waiting_writer_count += other.waiting_writer_count;
     standby_count += other.standby_count;
     current_standby_count += other.current_standby_count;
+    stream_rate += other.stream_rate;
     background_move_count += other.background_move_count;
   }
   void operator-=(const Demand& other) {
@@ -148,6 +152,7 @@ struct Demand {
     waiting_writer_count -= other.waiting_writer_count;
     standby_count -= other.standby_count;
     current_standby_count -= other.current_standby_count;
+    stream_rate -= other.stream_rate;
     background_move_count -= other.background_move_count;
   }
 };
@@ -204,6 +209,9 @@ struct Task {
   [[nodiscard]] bool is_degraded() const { return !survivors.empty(); }
   [[nodiscard]] bool is_standby() const {
     return !is_degraded() && move && move->reason == MoveReason::kStandby;
+  }
+  [[nodiscard]] bool is_streaming() const {
+    return is_standby() && assignment && assignment->stream_state != pb::CopyReport::NO_STREAM;
   }
   // Takes the figures of a healthy pair's move from a member's inventory.
   void follow_replica(const ReportedReplica& replica) {

@@ -352,9 +352,10 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
     return handle_copy_failure(task, copy.state(), now);
   }
   Assignment& assignment = *task.assignment;
-  assignment.written_bytes_per_second = std::min(copy.written_bytes_per_second(), kTiB);
-  const bool is_current = copy.stream_state() == pb::CopyReport::CURRENT;
-  const bool was_current = std::exchange(assignment.is_stream_current, is_current);
+  auto stream = std::tie(assignment.stream_state, assignment.written_bytes_per_second);
+  const std::tuple new_stream(copy.stream_state(), std::min(copy.written_bytes_per_second(), kTiB));
+  const bool has_stream_changed = task.is_standby() && stream != new_stream;
+  stream = new_stream;
   assignment.usable_rate = copy.usable_bytes_per_second();
   const std::uint64_t previous_bytes = assignment.remaining_bytes;
   // Until the target has listed its chunks the source reports everything, even with a standby.
@@ -367,7 +368,7 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
   if (std::exchange(assignment.is_cutting_over, is_cutting_over) != is_cutting_over ||
       (is_cutting_over && assignment.remaining_bytes != previous_bytes)) {
     update_task(task, now);
-  } else if ((assignment.remaining_bytes != previous_bytes || is_current != was_current) &&
+  } else if ((assignment.remaining_bytes != previous_bytes || has_stream_changed) &&
              !task.blocked_until) {
     queue_.make_ready(task, task.priority);  // The periodic pass takes the new rank into account.
   }

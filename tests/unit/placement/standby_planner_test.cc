@@ -170,6 +170,113 @@ TEST_F(StandbyPlannerTest, WriterDoesNotWaitForAPassOverAllStandbys) {
   }
 }
 
+class StreamingStandbyTest : public StandbyPlannerTest {
+ protected:
+  StreamingStandbyTest() {
+    options_.is_thin = true;
+    options_.settings.is_rebalancing_enabled = false;
+  }
+
+  void create_half_written_volumes(int count, std::uint64_t size_bytes) {
+    for (int index = 0; index < count; ++index) {
+      const region::FluidVolume volume{
+          .size_bytes = size_bytes, .writes_per_second = 20, .stored_bytes = size_bytes / 2};
+      ASSERT_TRUE(zone_->create_volume(volume).ok());
+    }
+    zone_->set_copies_instant(true);
+    zone_->run_for(seconds(30));
+    zone_->set_copies_instant(false);
+  }
+  // Each server has about 20 streams, and 10 members that only a long copy can move.
+  void create_streams_and_large_volumes() {
+    options_.server_count = 30;
+    options_.server_capacity = 2 * kTiB;
+    create_zone();
+    for (int index = 0; index < 150; ++index)
+      ASSERT_TRUE(create_volume(100 * kGiB, pb::PlacementRules::OFF).ok());
+    create_half_written_volumes(600, 16 * kMiB);
+    ASSERT_EQ(get_status().current_standby_count(), 600);
+  }
+  // The standbys whose pairs have moved are replaced in the first seconds.
+  void expect_current_standbys_beside_moves() {
+    zone_->run_for(seconds(15));
+    const pb::RecoveryStatus status = get_status();
+    ASSERT_GT(status.active_count(), 0);
+    std::size_t stream_count = 0;
+    for (const FluidZone::Server& server : zone_->get_servers()) {
+      for (const auto& [id, copy] : server.copies) {
+        if (!copy.is_streaming) continue;
+        ++stream_count;
+        EXPECT_TRUE(copy.is_caught_up) << "pair " << id;
+      }
+    }
+    EXPECT_GT(stream_count, 500);
+  }
+};
+
+TEST_F(StreamingStandbyTest, EvacuationLeavesTheStreamsPartOfTheBudget) {
+  options_.settings.budget.value = 0.03;
+  ASSERT_NO_FATAL_FAILURE(create_streams_and_large_volumes());
+  zone_->set_server_slow(0, true);
+  expect_current_standbys_beside_moves();
+}
+
+TEST_F(StreamingStandbyTest, DrainLeavesTheStreamsPartOfEachLink) {
+  options_.settings.budget.value = 1;
+  ASSERT_NO_FATAL_FAILURE(create_streams_and_large_volumes());
+  options_.settings.server_modes[FluidZone::get_server_name(0)] = pb::SetServerMode::DRAINING;
+  apply_settings();
+  expect_current_standbys_beside_moves();
+}
+
+// The other servers have room for fewer volumes than the slow one holds.
+TEST_F(StreamingStandbyTest, EvacuationDoesNotProvisionWhatTheStandbysNeed) {
+  options_.server_capacity = 32 * kGiB;
+  auto& zone = create_zone();
+  create_half_written_volumes(178, kGiB);
+  ASSERT_EQ(get_status().current_standby_count(), 178);
+  zone.set_server_slow(0, true);
+  zone.run_for(seconds(20));
+  EXPECT_LT(zone.get_servers()[0].pair_ids.size(), 20);
+  for (const FluidZone::Server& server : zone.get_servers()) EXPECT_LT(server.pair_ids.size(), 32);
+}
+
+// The budget holds about 60 grants of the 2 MiB/s that a lone promotion asks for.
+TEST_F(StreamingStandbyTest, PromotionsDoNotQueueForTheBudget) {
+  options_.domain_count = 3;
+  options_.copy_setup_time = milliseconds(300);
+  auto& zone = create_zone();
+  for (int index = 0; index < 600; ++index) {
+    ASSERT_TRUE(zone.create_volume({.size_bytes = 64 * kMiB, .writes_per_second = 1}).ok());
+  }
+  zone.set_copies_instant(true);
+  zone.run_for(seconds(40));
+  zone.set_copies_instant(false);
+  options_.settings.budget = {.is_fraction = false, .value = 200 * kMiB};
+  apply_settings();
+  zone.run_for(seconds(5));
+  ASSERT_EQ(get_status().current_standby_count(), 600);
+  for (std::size_t server = 0; server < options_.server_count; server += 3)
+    zone.set_server_up(server, false);
+  zone.run_for(FluidZone::kDetectionTime + milliseconds(100));
+  ASSERT_GT(get_status().waiting_writer_count(), 200);
+  EXPECT_EQ(count_writers_without_grant(), 0);
+}
+
+TEST_F(StreamingStandbyTest, FullyProvisionedDiskGetsNoStandby) {
+  options_.server_capacity = 10 * kGiB;
+  auto& zone = create_zone();
+  create_half_written_volumes(55, kGiB);
+  std::size_t full_count = 0;
+  for (const FluidZone::Server& server : zone.get_servers()) {
+    if (server.pair_ids.size() < 10) continue;
+    ++full_count;
+    EXPECT_THAT(server.candidates, testing::IsEmpty());
+  }
+  EXPECT_GT(full_count, 0);
+  EXPECT_EQ(get_status().current_standby_count(), 55);
+}
+
 TEST_F(StandbyPlannerTest, ReservedStandbyNeedsAThirdRack) {
   options_.servers_per_rack = 6;
   create_zone();
