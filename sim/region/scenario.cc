@@ -172,11 +172,18 @@ class Scenario {
         total_bytes / options_.fill_fraction / static_cast<double>(options_.zone.server_count));
     zone_.emplace(options_.zone);
     zone_->set_copies_instant(options_.is_warm_up_instant);
+    // A new volume has its data at once and evicts nothing, so earlier standbys would overfill
+    // disks.
+    placement::Settings settings = options_.zone.settings;
+    settings.is_standby_enabled = false;
+    zone_->set_settings(settings);
     result_.figures["refused_creates"] = 0;
     for (std::size_t i = 0; i < volumes.size(); ++i) {
       if (!zone_->create_volume(volumes[i]).ok()) ++result_.figures["refused_creates"];
       if (i % (8 * options_.zone.server_count) == 0) zone_->run_for(std::chrono::milliseconds(100));
     }
+    zone_->run_for(kReportInterval);
+    zone_->set_settings(options_.zone.settings);
   }
 
   void warm_up() {
