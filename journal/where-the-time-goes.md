@@ -65,3 +65,53 @@ Its last writer's copy was first seen at 64 s, ten seconds after the budget had 
 **The question for separate machines.** One machine carries the standbys' streams only with the load cut to a thirteenth and the outage to 64 s. Does the loss of a domain meet its target with a writer on every volume,
 the peak load, and handshakes and disks that are not shared? What do the standbys cost when each has a disk of its own? The burst of cutovers grows with the zone, so the run needs one whole zone of 333 servers.
 A rehearsal on nine servers checks the steps first.
+
+### The first run lost its standbys before the fault
+
+It had 70% written, and ran each load beside a server on one core. The standbys were built under the load, at 1.6 GB/s of the 5 GB/s that they were granted, because passes yield to the tenants' latency. Write p99 rose
+from 135 to 231 ms meanwhile. To save time the loads were paused twice with SIGSTOP, which may have caused some of what followed. Placement issued 49 verdicts on slow servers, and the current standbys fell from 12,900 to 2,000.
+They did not return when the load stopped. At the fault 3,561 were current, and 6,100 of 8,489 writers waited for the whole 30 s, nearly all for the few targets with provisioned room.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| An evacuation ranks with the writers and took the whole budget, and the streams got what was left | 73 of 13,320 standbys were current in one sample | Moves leave the streams up to a quarter of the budget, and a stream may use a tenth of a link beside them |
+| Evacuations filled the other disks to 87 volumes, which is exactly their capacity. A standby provisions 1 MiB, so the last member evicted all of them | The sampled disks had all bytes provisioned and 28% physical room. The eviction is inferred from the code | An evacuation leaves those MiB |
+| Placement kept choosing such disks for new standbys | The standby count swung between 10,100 and 12,000, and 4 GB/s of grants moved 0.45 GB/s | It counts the MiB |
+| A standby's report released the reservation of the move that was about to take it over | Found by the unit test of the second change | Only a reserved candidate releases it |
+
+My first guess was that a physically full disk fails all of its streams at once. The disks had room. The better fix for the second row is a standby that provisions nothing, but that MiB also is its room in the manifest,
+and the pool, reverts and reopening rely on the account. Creates, drains and re-mirrors can therefore still fill a disk that far. That noise evacuates a seventh of a zone's servers is not fixed either.
+
+### The second run
+
+Once, with the first three changes, 50% written, and two cores for each machine with a load. The standbys were built beside the fill, in about 150 s at a budget of 100%. No server was found slow before the fault, so this run does not show
+what those changes gain. [The method](../docs/methods/machines.md#the-loss-of-a-domain) has the conditions. All servers stopped within 0.03 s.
+
+| | One domain |
+|---|---|
+| Writers; sources | 8,900; 222 |
+| **Time until the last write resumes** | **3.2** |
+| **The limit** | **1.1** |
+| ... counted as | Detection 1.0, and 0.1 for about ten round trips of 2 ms and three commits of etcd. The promotions copied about 0.14 GB, which is 0.04 s of the budget |
+| Detection: half, 90%, last | 0.9, 1.0, 1.0 |
+| Failover, of sources: half, 90% | 2.3, 2.3 |
+| Last cutover, of sources | 2.3, 2.5, 3.2 |
+| Writes resume, of sources | 2.5, 2.8, 3.2 |
+| The long tail | 0.45 |
+| Write stall of one volume: median, p99 | 1.8, 2.5 |
+| Read stall of one volume: median, p99 | Under 0.1, 2.3 |
+| Sources until the 90%: computing (before the fault) | 54% (35%) |
+| ... of which in the server's process | 21% (11%) |
+| ... withheld by the hypervisor | 10% (8%) |
+| ... idle | 36% (57%) |
+| ... disk busy | 21% (15%) |
+| ... sending | 3.0 MB/s (2.9) |
+| Writers' time until the 90%, as placement lists it | 43% with a grant, 37% waiting for the budget, 20% in the hold-down before their first write |
+| Main threads of the controller and of placement, from 0.9 to 2.4 s | About half a core each |
+
+One source is left out of the last resumption: a volume of it had its longest stall, of under 3 s, at 17.8 s. Two of the four last sources lost over 40% of their processor to the hypervisor, and one had 49 writers, against a median of 40.
+The audits of the promoted copies then read 63 MB/s on each survivor for the rest of the outage.
+
+**The largest item that can change is the wait for a budget that nobody uses.** At 1.4 s, 5,103 writers waited for it, while 2.4 GB/s were granted and 0.02 GB/s moved. A promotion asked for 2 MiB/s, sent 16 KB on average,
+and held the grant for its round trips. The stand-in's copy limit admits 340 such grants at their lowest rate, and its p99 was 6.1 s, although it sent only 83 MB in the whole outage.
+A short copy now asks for no more than the budget divided by the waiting writers, down to 64 KiB/s. That was not measured on separate machines. The failovers end a second after the detection, which was not traced.
