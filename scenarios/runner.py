@@ -40,7 +40,8 @@ def run_scenario(
         cluster = Cluster(directory / "cluster", injected_bugs, **get_cluster_options(parameters))
         cleanup.callback(cluster.destroy)
         cleanup.callback(archive_logs, cluster, output_directory)
-        testbed, attachments = build_testbed(cluster, parameters, result)
+        testbed, attachments = build_testbed(
+            cluster, parameters, SCENARIOS[name].has_standbys, result)
         generator = random.Random(seed)
         run_under_load(SCENARIOS[name](testbed, generator), testbed, attachments, generator, result)
     return result
@@ -52,12 +53,12 @@ def archive_logs(cluster: Cluster, output_directory: Path) -> None:
 
 
 def build_testbed(
-    cluster: Cluster, parameters: Parameters, result: Result
+    cluster: Cluster, parameters: Parameters, has_standbys: bool, result: Result
 ) -> tuple[Testbed, list[Any]]:
     logging.info("starting %d servers", sum(parameters.server_counts))
     started_at = time.monotonic()
     cluster.start()
-    testbed = Testbed(cluster, parameters)
+    testbed = Testbed(cluster, parameters, has_standbys)
     logging.info("creating %d volumes", sum(parameters.volume_counts))
     attachments = testbed.create_volumes()
     result.add_target("cluster start with all volumes, s", time.monotonic() - started_at, "<=", 180)

@@ -56,7 +56,8 @@ def get_names(processes: Iterable[Process]) -> list[str]:
 class Testbed:
     """Caches the process ids, so that a fault hits hundreds of processes within a millisecond."""
 
-    def __init__(self, cluster: Cluster, parameters: Parameters) -> None:
+    def __init__(self, cluster: Cluster, parameters: Parameters,
+                 has_standbys: bool = False) -> None:
         self.cluster = cluster
         self.parameters = parameters
         self.api = OperatorApi(cluster.config_path)
@@ -70,8 +71,8 @@ class Testbed:
         servers = self.select_processes("server")
         self.firewall.install_rules(servers, self.select_processes("placement"))
         self.servers = servers[:parameters.server_counts[0]]
-        # A standby would spare the copies that a fault is meant to cause. A fault may enable them.
-        for zone in ZONES:
+        # A standby would spare the copies that most faults are meant to cause.
+        for zone in ZONES[1:] if has_standbys else ZONES:
             self.update_recovery_settings(zone, is_standby_enabled=False)
         if parameters.copy_fraction is not None:
             self.set_budget(parameters.budget_fraction, parameters.copy_fraction)

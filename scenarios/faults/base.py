@@ -20,6 +20,8 @@ class Scenario(ABC):
     is_whole_zone_affected = False
     # Whether zones b and c take API calls throughout, for the check of P5.
     has_api_probe = True
+    # Whether zone a keeps the default, which is a standby for every volume that has room for one.
+    has_standbys = False
     # Of the fullest server's capacity, at any time. The loss of 30% of a zone leaves the others at
     # 131% on average, and a server of a small zone may hold three times its share of the standbys.
     max_provisioned_percentage = 210

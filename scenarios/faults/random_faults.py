@@ -22,6 +22,7 @@ class RandomFaults(Scenario):
     """Each round fails servers and, half of the time, a process of the control plane as well."""
 
     are_victims_unreadable = False
+    has_standbys = True
 
     def __init__(self, testbed: Testbed, generator: random.Random) -> None:
         super().__init__(testbed, generator)
