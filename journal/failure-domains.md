@@ -76,3 +76,16 @@ With credits and uneven disks, the limit was about 65%, until [that reserve went
 - **The copy limit that makes the floor exceed the outage would take three times as long to build the standbys,** so they are built under the default budget.
 
 The model's clock could run backward when a server returned, because a grant answered a report from before its outage. It now checks that it never does.
+
+## The longest stall at 70% written
+
+One seed had a maximum of 12.7 s. On later code the same seed had 3.7 s, and 20 s with a warm-up of 30 s. A trace of that run showed every standby current at the fault, and eleven disks that were up to 111% full of members and standbys.
+The model creates a volume with all of its data and evicts nothing for it, and the first standbys were planned during the fill. Promotions on those disks evicted the standbys of other degraded pairs, which then needed whole copies.
+
+| Change | Maximum, s: seeds 1, 2 and 3; seed 2 with the short warm-up |
+|---|---|
+| None | 3.7, 3.7, 8.0; 20 |
+| A whole copy prefers a disk on which it evicts no standby, and the model refuses a new standby that does not fit | 167, 300, 300; 300. A few volumes had no target. The refusal was dropped |
+| That preference, and the model creates all volumes before the first standby | 3.6, 3.6, 3.7; 44 |
+
+The preference was not measured by itself. The last figure was not traced, so the long tail is not shown to be gone. Placement still does not move a standby off a disk whose members have grown, until its copy fails there.
