@@ -114,4 +114,5 @@ The audits of the promoted copies then read 63 MB/s on each survivor for the res
 
 **The largest item that can change is the wait for a budget that nobody uses.** At 1.4 s, 5,103 writers waited for it, while 2.4 GB/s were granted and 0.02 GB/s moved. A promotion asked for 2 MiB/s, sent 16 KB on average,
 and held the grant for its round trips. The stand-in's copy limit admits 340 such grants at their lowest rate, and its p99 was 6.1 s, although it sent only 83 MB in the whole outage.
-A short copy now asks for no more than the budget divided by the waiting writers, down to 64 KiB/s. That was not measured on separate machines. The failovers end a second after the detection, which was not traced.
+A short copy now asks for no more than the budget divided by the waiting writers, down to 64 KiB/s. That was not measured on separate machines. On one busy machine, in one run each, the p99 at the medium size
+fell from 3.9 to 2.0 s by this change alone, and on the stand-in from 6.1 to 4.3 s together with the others. The failovers end a second after the detection, which was not traced.
