@@ -123,8 +123,9 @@ def apply_load(
     writers = random.Random(seed).sample(volumes, round(writer_fraction * len(volumes)))
     with tenant.attach_volumes(writers) as attachments:
         record_load(output_directory, tenant.run_generator(
-            attachments, "--iops", iops_per_volume * len(volumes), "--seed", seed, "--write-at-mark",
-            "--record-writes", "--stall-threshold", "100ms", "--progress-timeout", "300s",
+            attachments, "--iops", iops_per_volume * len(volumes), "--seed", seed,
+            "--write-at-mark", "--record-writes", "--stall-threshold", "100ms",
+            "--progress-timeout", "300s",
             *(["--working-set", f"{fill_size}B"] if fill_size else [])))
 
 
