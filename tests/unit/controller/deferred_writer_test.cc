@@ -1,3 +1,5 @@
+#include "controller/state/deferred_writer.h"
+
 #include "controller/state/etcd_keys.h"
 #include "tests/unit/controller/test_zone.h"
 
@@ -44,6 +46,30 @@ class DeferredWriterTest : public ZoneTest {
     EXPECT_EQ(count_stored_failovers(), kVolumeCount);
   }
 };
+
+TEST(DeferredDeliveryTest, BatchesThatCommitTogetherAreDeliveredOverSeveralTurns) {
+  constexpr std::size_t kRecordCount = 5 * DeferredWriter::kMaxIdsPerTurn;
+  sim::World world;
+  sim::EtcdCluster cluster(world);
+  sim::Process process(world, {Role::kController, "a", "controller"});
+  sim::SimEtcd etcd(process, cluster);
+  ZoneState zone(process, etcd, {"fence", 0}, [] { FAIL(); });
+  std::map<Time, std::size_t> counts_by_time;
+  std::set<VolumeId> delivered_ids;
+  const auto count_ids = [&](std::span<const VolumeId> ids) {
+    counts_by_time[process.get_time()] += ids.size();
+    delivered_ids.insert(ids.begin(), ids.end());
+  };
+  DeferredWriter writer(process, zone, {.on_committed = count_ids});
+  pb::VolumeRecord record;
+  for (std::size_t index = 1; index <= kRecordCount; ++index) {
+    record.set_volume_id(index);
+    writer.write(record);
+  }
+  world.run_for(1s);
+  EXPECT_EQ(delivered_ids.size(), kRecordCount);
+  for (const auto& [time, count] : counts_by_time) EXPECT_LE(count, DeferredWriter::kMaxIdsPerTurn);
+}
 
 TEST_F(DeferredWriterTest, StormWritesFewKeysAtOnceAndTheOthersLater) {
   EXPECT_LT(count_stored_failovers() + read_prefix(kDeferredPrefix).size(), 300);
