@@ -73,4 +73,4 @@ Two changes are for 6,000 servers, and have unit tests but no measurement at tha
 
 One run with 2,000 servers at a load average of 130 shows only that the zone converges. Heartbeats were up to 7 s apart, and the leaders waited for a processor twice as long as they ran. They kept their terms,
 servers reconnected to placement 1,186 times, and the 313,000 cutovers took 113 s. At the rate of the idle machine they would take 8 s, if the larger tables cost nothing.
-A planning pass still grows with the started copies, of which 6,000 servers can have 256,000.
+[The storm at real size](storm-at-real-size.md) continues from here.

@@ -85,7 +85,7 @@ Neither leader lost its term. That build lacked the bound on a turn's reports.
 ## The first grant after an outage
 
 A run of `placement-outage` had its first grant 12.7 s after the restart. That is probably the scenario's own timing: it restarts the killed servers 10 s after the backlog is answered, and until then
-the zone may have no room left, because the controller has granted the waiting writers' copies during the outage. The run was not repeated to confirm that.
+the zone may have no room left, because the controller has granted the waiting writers' copies during the outage. A [later run](storm-at-real-size.md#the-first-grant) found that nothing was grantable until then.
 
 ## The controller's memory
 
