@@ -60,3 +60,18 @@ The first write after a migration takes 22 ms, or 38 ms with 16 segments, on the
 An idle client without a session hears of no detach, and does not tell a new primary that its writes are settled, which holds
 up a destination's reads on a degraded volume. Probing every volume would load the servers, and report stalls for unavailable
 volumes that nobody uses. So only a volume that has lost its session asks the controller, and reopens if it is available.
+
+## Waits of the destination
+
+| Case | Result |
+|---|---|
+| The volume is degraded | Both hosts read, and the handover proceeds. Writes wait for the second copy as always, and QEMU does not finish a migration while the source has a waiting write. After the primary's failure, the destination reads once the source has reached the new primary |
+| A client of the source exits with unanswered writes | The destination's reads wait until those writes have completed. The primary therefore asks the source's agent before each read of the destination, which costs one round trip |
+| The source's agent is stopped, paused or cut off | The destination's reads wait until it returns, the destination writes, or the source is detached by force. After the handover, the source's reads likewise wait for the destination's agent or a hand-back |
+| The source is idle, and the volume was just attached or its primary has changed or restarted | The destination's reads wait up to 9 s for the source's session. They wait for a controller if the source does not know the primary |
+| The source is idle, and its former primary is silent or cut off from the zone | The source reaches the new primary within 17 s, or within 73 s and through a controller if the former one still answers its pings. The latter takes longer on a host with over 1,000 idle volumes and segments |
+
+Between the handover and the detach or hand-back, a write that follows an idle moment waits for one more flush. In return, a hand-back after the primary's
+death does not make the destination a [departed writer](../docs/using/client-library.md#writes-that-nobody-waits-for), unless it had a write outstanding.
+
+A migration's destinations share their attachment number until the handover, so the agent removes such an attachment by number only after the API has ended it.

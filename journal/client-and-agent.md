@@ -66,3 +66,37 @@ up to 32 MiB, by itself:
 
 With 1,000 attachments, each with an NBD connection, the agent has 26 MiB resident, uses no
 measurable CPU while idle, and restarts in 0.4 s.
+
+## The timers of a failover
+
+A client has one connection per node for all its volumes. It connects to a mirror too, for the [proofs of reads](../docs/internals/replication.md#reads), and tries that again
+every 10 s while it fails. An idle volume has no timer and sends
+nothing; the agent calls `restore_idle_session` every 4 to 8 s, which opens a missing session, or pings the
+primary. A deposed primary may still answer pings, so every eighth call without a request in between also asks the controller for a later epoch. While requests wait:
+
+| Condition | Action |
+|---|---|
+| The connection is silent for 75 ms | One ping for the connection |
+| The ping is unanswered for 75 ms, or the connection is lost | Each waiting volume sends one Watch to its mirror, and keeps its session |
+| The connection is silent for 1 s | It is replaced. Attempts are at most 200 ms apart, with full jitter, and carry only a ping |
+| No reply has come for 0.7 s, and the primary does not answer pings | A second Watch asks the mirror to [take over](../docs/internals/replication.md#progress) |
+| Data has queued for 2 s, and the path to the mirror is much faster | The same Watch |
+| The primary refuses the session | A Watch on both members |
+| The primary answers pings, but a request is unanswered for about 0.5 s | A Watch on the mirror, in case the primary was deposed without knowing it |
+| Both members are unreachable or do not know the volume | The controller is asked for the config, with backoff |
+| Only the primary is unreachable or keeps refusing | The controller is asked at lower priority, about every 2.5 s |
+| A stall lasts several seconds for any other reason | The same, with backoff |
+
+A connection is not silent while bytes arrive, or while the data ahead of its ping is being acknowledged.
+For 5 s after any of a client's connections has been in that state, the host's link counts as congested. A
+silent connection then gets up to 5 s before it is replaced or a takeover is requested.
+
+A node answers a Watch when it has news, so waiting adds no requests. Controller calls that bring
+no news are limited to 20 per second for each client and zone, however many volumes wait. A stalled request's first query goes
+before repeated ones, those before queries of lower priority, and a snapshot's routine checks go last. Each of these four classes gets about
+four calls a second at least. Within a class the volumes take turns, and all segments of a volume count as one.
+
+## The size in an NBD handshake
+
+A handshake waits for an answer from the primary, of the last segment if there are several, or from the controller. While a resize is pending, only the
+controller's answer counts.

@@ -41,3 +41,12 @@ of the confirmed clone waited for 10 minutes and failed.
 | The removed member creates its replica afterwards | Not built: it would have to invent the first config, and may have dropped the snapshot |
 | The controller refuses that cutover | Not built: the copy would repeat for as long as the member is away |
 | The create fails if a cutover has carried bad blocks before any attachment | Chosen. Such a clone has no data of its own |
+
+## Creates that wait or fail
+
+Four creates in a zone wait for a fetch until their
+timeout, and further ones for 200 ms.
+
+A create can fail if the snapshot is deleted while it runs, or if one of the clone's servers fails and the other finds a bad block in the
+snapshot. The controller then purges the clone. It stays, and the error tells you to delete it, only after a loss of etcd together with a restart or loss of one of its servers,
+or if it was attached before its create had succeeded.

@@ -32,3 +32,11 @@ which takes up to 1 s with a silent one. At first it waited only for the first s
 
 `test_snapshot_attachments.py`, `SnapshotDeletionTest`, `BlockClientTest.SnapshotIsNotReadFromTheOnlyMemberThatHasLostTheController`,
 `BlockClientTest.SnapshotIsReadThroughAnOutageOfTheController` and `BlockClientTest.SnapshotEndsAlthoughBothMembersHaveMissedItsDeletion`.
+
+## The resulting rules
+
+Once the deletion of the snapshot or its volume has succeeded, all of their reads fail. An attachment that has learned of the deletion stays ended after an
+undelete, and any other reads the restored snapshot again. A member that has
+lost the controller may have missed a deletion, so its answer counts only if the other member answers the same request. During an outage of the controller,
+each read is therefore served twice. It waits for a controller if a member is down, has restarted during the outage or lacks the snapshot, or if a cutover is undecided.
+The agent also asks the controller every 4 to 8 s whether a snapshot that is being read still exists.

@@ -51,3 +51,9 @@ One writer's 99th percentile was 12 ms without these calls and 16 ms during them
 - The model first failed without any bug, because it let another host attach a volume whose commit was in flight. A record has one change at a time, and the protocol relies on that.
 
 The simulator rarely splits the commits of one decision, so `SnapshotGroupTest` gives a new leader such records, and the model covers every order.
+
+## Rare cases
+
+A group can take a few seconds longer if one of its volumes has been idle since its attach or its last failover, because a client without a session does not hear of the snapshot.
+
+A repeated `delete-group` normally succeeds. After a change of the controller's leader, it may instead report that the group does not exist.

@@ -22,3 +22,19 @@ A first version treated the last piece as an ordinary request, as for other spli
 so the connection now starts nothing else until that data is complete.
 
 **Tests.** `FullPoolTest`, `FullPoolUpgradeTest` and `test_agent_memory.py`.
+
+## The resulting rules
+
+A request counts against these limits from its header until its reply has been sent. A write that the
+agent has taken counts until it completes, even if its connection has closed. At a limit, the agent
+stops reading from the connection. Besides its data, a request counts with 1 KiB for each MiB of its
+range, up to 1 MiB.
+
+Half of a thread's 512 MiB is kept for volumes that have no other request of the same kind in
+progress. However many volumes are stalled, another one can always use its own 4 MiB. If a larger request
+does not fit, it is served in pieces of 1 MiB, one at a time, also while earlier writes of its connection are stalled.
+Smaller requests of other connections do not wait for it, unless stalled requests leave no room for a piece.
+
+A read that must have a single reply first waits for the earlier reads of its connection. With `NBD_CMD_FLAG_DF`, the data after a failed piece
+is zeros, and an error follows it. Without structured replies, as from the kernel's client, the range is read twice: once to find any error, and once
+to send the data. If only the second pass fails, the agent closes the connection, because the reply has already stated success.

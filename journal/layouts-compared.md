@@ -61,3 +61,22 @@ members' growth settled the reservations of the standbys, which were older, and 
 copy then reserved its space again. Further creates passed that surplus of 8.5 TiB on to the newest reservations, so it did not expire.
 
 Reports do name standbys, so growth no longer settles their reservations. No create is refused now, and the two sums agree.
+
+## How a segmented volume changes
+
+Servers and the copy path know only pairs. The controller keeps one record for each, and **the record of segment 0 is
+the only commit point** of a call. A reconciler copies each change to the other records, and a new leader resumes it, so
+a crash leaves a call either without effect or certain to complete. The next change waits until the last one has reached
+every record. Only segment 0 has the labels.
+
+- **Create** commits segment 0 with the members of all the others.
+- **Resize** first records a pending size. The members of the last segment, even a full one, and of each new one reserve their space, and
+  a second commit then sets the size. If one of them cannot, all reservations are released. A segment that was added
+  keeps one block, for the next resize.
+- **Detach** succeeds once every segment is fenced, and the next attach waits for that.
+- **After a loss of etcd,** each pair is rebuilt from its members, and the volume takes the latest change that any
+  segment reports. It stays in doubt until every segment is confirmed. A missing segment is unavailable, and is never
+  replaced by a blank one.
+
+The client splits a request at segment boundaries and completes it when every part has completed. Each segment has its
+own queue, so one that stalls holds up no other.

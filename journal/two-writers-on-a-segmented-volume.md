@@ -53,3 +53,8 @@ copy of a degraded one that may have another writer; [Segments](../docs/using/se
 ## Tests
 
 `test_segment_writers.py`, and `segments.pml` with four controls.
+
+## Clients that begin at once
+
+If two clients begin at once, the one whose clock shows the later start prevails: a primary holds the other's claim for 5 s, in which that
+client notices its end. That time begins again when the controller has recorded the succession. A claim that is older than 1 s is not sent in a new session until the client has checked an earlier one.

@@ -15,3 +15,35 @@ periodic poll, and refused 5 of 9 creates that followed a snapshot's growth at o
 **Labels.** The largest labels made a config exceed what a replica's record holds, so servers ignored it, and the volume could not be
 attached. Keeping labels only in etcd would lose them in a rebuild. They now do not count against that limit, and a record omits them in the rare
 case that they do not fit.
+
+## The exact rules of a purge for space
+
+| Cause | What is purged |
+|---|---|
+| 24 hours have passed on the controllers' clocks | The volume. A new leader first waits 15 minutes, in which a wrong clock can be corrected |
+| A create or resize would fail with `zone_full` | Enough volumes on the disks that lack space: the caller's own first, then the oldest |
+| A create, re-mirror or drain finds no servers without a deleted volume of its [spread group](../docs/internals/recovery.md#spread-groups) | Those volumes |
+| A re-mirror or drain of a live volume waits with `no_space`, `space_reserved` or `making_room` | Likewise. The controller asks `placement` twice a second, so this needs `placement` to run |
+| A write waits for [snapshot space](../docs/using/snapshots.md#quotas-and-space) | The oldest on that disk, until the write fits and 1% of the shard's capacity is freed |
+| A new snapshot or a revert would be refused for lack of space | Enough on all members' disks, and for a snapshot up to 4% of the disk. The call waits for that |
+| A new member lacks the space to fetch a volume's snapshots | Enough on its disk for all of them |
+| A deleted volume has to leave a server that is being drained, and no other server has room, or its spread group forbids those that have | That volume |
+| A tenant has more than 10,000 deleted volumes, and more than its quota of volumes | Its oldest |
+
+A purge for space needs a shortage that the records or the servers' reports show, so a server that only fails to report causes none.
+Space that `placement` has only reserved causes none either: the request or copy waits until the reservation is in a report, or expires after 5 s.
+A drain, a deleted volume's own copy, and a copy that waits with `spread_group` purge nothing while a server that could take the copy
+is down or in maintenance, except for a live volume that has had one copy for a minute. If that server will not return, remove it, or purge a deleted volume with `volume delete --purge`.
+A request that would not fit even without any deleted volume, or that the live volumes of its spread group forbid, purges nothing. A reserved standby
+counts as a third replica, also for a clone or a resize. A volume counts with
+its [releasable bytes](../docs/operating/disks.md#accounting), which include its snapshots and leave out what its clones pin. The servers report those twice a
+second. While a [rebuild](../docs/operating/etcd-recovery.md) is not
+accepted, nothing is purged. A purge does not hold back writes or copies, so a request can still fail, or a revert stay pending, if they take the freed space first.
+
+Once a revert has purged, other reverts on its disks wait until it has ended, and creates and resizes 1.5 s longer. Reverts also run one at a time on a disk that has
+deleted volumes and less free space than the sizes of the reverting volumes. A revert whose members do not answer holds up the others for 5 s.
+
+A resize that moves a member needs room for its snapshots too. A clone that has to fetch its snapshot counts the data of all the source's snapshots, up to
+the snapshot's size. If it has several segments, the controller purges only if the clone then fits however `placement` chooses, which can take more space than the
+best layout. If such a create is refused, purge
+deleted volumes with `volume delete --purge` and repeat it.
