@@ -114,3 +114,33 @@ They were replayed at cd7484b. Seeds 30229075, 30913034 and 30920748 end with an
 with the fix for starved moves (6d466d2) applied. In 30087274 and 30352297, a former member is kept because both members
 still lack blocks: the refusal that copying every mark has removed. With
 `--faults scattered_rot,disturbed_relay,kill,drain,many_bad_blocks,isolation`, 0 of 6,000 seeds fail at 54ef779.
+
+## Details and rare cases
+
+- The peer sends no block that holds a write that the member lacks, so the chunk keeps its version. A read waits, also while the peer is
+  away, and fails only if no replica has the block. A repeated request keeps its id, so a peer with a slow disk can answer it.
+- A block with an uncommitted write is repaired only from a peer that has that write. A rejoin sends the peer its own content of the block
+  instead, and leaves an error marker. The peer may also receive the intact write, which was sent earlier; either way the member then takes
+  the block from it, so both end with one content. If the peer has a mark instead of content, it keeps that mark and its checksum, and the
+  member adopts it. Both record the write's sequence number, so a member whose disk goes back to the original content becomes stale.
+- A holder whose own block is bad names that block's checksum, and the member then searches for it too. That finds the acknowledged content
+  of a block whose lost content was an unacknowledged write.
+- A source asks a candidate that already holds data for each bad block, before it overwrites that block and before it seals.
+- The members then also stop keeping former members and images for that block, if each has ruled out the block's checksum. A release before
+  0.4.0 records no removed members, and a rebuild of etcd loses them. The controller therefore also counts each absent server that has not
+  been upgraded, has not reported since a rebuild, or has reported a kept copy.
+- A mark names the pair in which the block was found bad and the last committed write that can have changed it. After a restart, that is the
+  last write to the block's whole chunk. Every write to the block removes the mark, so a copy does not send a marked block that its
+  candidate has held since then. A former member's block is therefore the right one if neither side has written it since their histories
+  parted. A revert counts as committed at once, because a cutover completes it. A former member that lacks it has the block only in a
+  snapshot, so it keeps its deleted snapshots until the members lack no block. One with a revert that the pair lacks supplies a block only
+  by its checksum.
+- The member that the pair's cutover removed may differ by a write that was never acknowledged. Its block is then taken only with proof that
+  no read can have returned the other content:
+- A marked block from an earlier pair is not read, even if the disk returns it again. One member repairs it alone only from an unmarked
+  peer, or with the removed member's exact block. The primary sequences any other content as a write, which is read only once both members
+  have it.
+- Both members still have the mark. Every cutover copies every mark, so no member in between can have returned the block. Only a cutover
+  that 0.2.0 has made breaks this proof. Reads of the block then fail until it is overwritten, and the former member is kept.
+- A cutover with error markers names the removed member in the config as `retained_node_id`, which keeps its replica. The primary clears the
+  field once the former member has shown that it keeps its replica by itself.

@@ -50,3 +50,11 @@ timeout, and further ones for 200 ms.
 A create can fail if the snapshot is deleted while it runs, or if one of the clone's servers fails and the other finds a bad block in the
 snapshot. The controller then purges the clone. It stays, and the error tells you to delete it, only after a loss of etcd together with a restart or loss of one of its servers,
 or if it was attached before its create had succeeded.
+
+## Details and rare cases
+
+- The controller sends them an `OriginRequest` every 5 s. They fetch the cut from the holders as a member fetches a snapshot. The cut takes
+  only the space of its data there.
+- A node drops a fetched cut without a clone 5 minutes after the last create or fetch, or a minute after the last `OriginRequest`.
+- The controller withdraws a fetch that has run for 5 s if its disk has no room left for a clone.
+- Each segment of a clone is planned on its own, so a clone may use more than 32 servers. Segments beyond the snapshot's end are blank.

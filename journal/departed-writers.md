@@ -106,3 +106,8 @@ log batch with the writer's number, and then became the primary. It took a numbe
 restored the number, the session claimed the next one, and the mirror refused the same client's pending watch, which stated the
 earlier one. A session now keeps the number that its client states, and a client's number never rises. Comparing writer ids on the
 mirror would not do, because the id is cleared when a session ends.
+
+## Details and rare cases
+
+- A client without an id counts as one writer for its whole attachment. The read of its read-modify-write (`IoRequest.is_base_read`)
+  therefore waits whenever the peer may hold a write that the primary lacks.

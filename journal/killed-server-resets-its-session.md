@@ -26,3 +26,9 @@ with these connections and 109 MiB without, which is 22 KiB for each. It used 0.
 
 **Tests.** `test_stored_witness_needs_no_operator[exit_of_paused_peer]`, which fails without the fix, and `ExitWatchTest`, which includes a large zone.
 `ExitConnectionTest` covers the wait for a lease. With the fix, 30 of 30 runs of the first scenario were served, and 4 of those had a socket that was reset.
+
+## Details and rare cases
+
+- The kernel resets a dead process's connection if it has unread bytes, so each node also keeps an idle connection to the leader, whose FIN
+  proves the same. It opens that within 10 ms times the zone's node count of its first lease, which makes 100 handshakes a second in the
+  zone. It postpones that while it has no valid lease, as when the leader has a backlog.

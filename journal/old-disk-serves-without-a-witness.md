@@ -63,3 +63,12 @@ Three controls of the simulator likewise need `serve_without_witness` beside the
 
 The simulator used to suspend ten checks after `unwitnessed_old_disk`, and its operator promoted and discarded copies there. All of that is gone. Its operator forces
 the removal of a server that is lost for good if a peer waits for it.
+
+## Details and rare cases
+
+- After a loss of etcd, a restarted replica whose volume the controller reports as unconfirmed does not rejoin until the rebuild has settled
+  its config.
+- No client verifies an unverified replica, because the damaged batch may have held a write that another client has read, or that client's
+  writer number.
+- An unproven mirror becomes the primary if the primary is down or unusable, so that its writer can verify it. An unproven primary yields
+  its role to a proven mirror.

@@ -91,3 +91,9 @@ Without the standby, "before" took 626 (588-690) and 342 (331-409) us, so a stre
 
 One of 3,420 simulator seeds ended in `gray_stall`, without any forwarded write before the stall. A new pair's first write waited for the writer's record and then for a pin credit, about 2 s each on a
 slow disk. The primary counted neither answer as progress, took the mirror for stalled after 3 s, and had it replaced again and again. Each answer that follows a flush now counts.
+
+## Details and rare cases
+
+- The mirror logs them unless it knows of a fence, and confirms before it flushes. The primary then logs them too, so a write takes one
+  round trip. If the pairing ends first, the primary sequences them again after the rejoin or the cutover.
+- The primary leaves a proof to the client only while it is in that pairing itself.

@@ -40,3 +40,9 @@ Real processes in network namespaces, on a busy machine, one run each:
 | Only those over 1,500 bytes, three times | 0.84, 0.87 and 0.94 s, with one change each |
 | Those over 1,500 bytes to both members, for 10 s | No change of epoch. The volume was `degraded` and `STALLED`, with a wait of 10.02 s |
 | Packets over 1,500 bytes between the members, three times in a row | 1, 1 and 6 s. The third waits for the copy limiter |
+
+## Details and rare cases
+
+- An outage of a pair lasts until it is in sync again. Only its first reconnection gives a rejoin 1 s in which no copy runs.
+- A very slow path to the primary also causes a takeover: data has queued on it for 2 s, and a 64 KiB ping reaches the mirror within 50 ms
+  and at least eight times as fast. A host whose own link is full fails that test.

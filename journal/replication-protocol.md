@@ -84,3 +84,25 @@ timeout counts timer ticks, since a paused process would otherwise wake up with 
 With those disks back in the fault model, 105,000 seeds passed. With the wait removed
 (`skip_witness_wait`), 2 of 50,000 failed, one with a lost write. That is too rare for CI, which runs
 the scripted case instead.
+
+## Details and rare cases
+
+- A member has lost acknowledged writes if it has no record of the cutover that formed the pair, or if both have one and its last sequence
+  is below its peer's committed sequence. It marks itself stale, never serves again, and is replaced by a copy. So does a member whose
+  uncommitted writes come from another pairing than its peer's writes with the same numbers, as on a restored disk image. If neither can
+  show that its writes are the pair's, both wait for the controller to say which disk is old.
+- A pair that has not formed within 1 s is degraded. That time does not run while the first attempt waits for a flush of either member,
+  unless that member's disk counts as hung.
+- A member that holds a grant to re-mirror the volume spends it on the missing writes first. A member that knows a later config passes it
+  on.
+- The controller does not change the epoch again while a config is withheld. The old primary may pass it on meanwhile, so the API can name a
+  replaced primary for up to a second after the new pair has begun to serve.
+- Both members may seal one epoch, with different uncommitted writes. A candidate that a config pairs with any other node than its source is
+  therefore stale. Only an old disk gets into that state.
+- A complete candidate whose source has gone proposes `UNSEAL` itself. An incomplete candidate becomes a cached copy 15 s after its copy has
+  ended; after 10 s without a message it asks the source whether it has. A candidate that only its peer has promoted asks the controller for
+  the config.
+- A member that has no space for the volume's size keeps serving the range that it has. Requests beyond that range wait and let the others
+  pass, and its peer reports the pair as degraded, so that a copy replaces it. A resize takes effect only after both members have reserved
+  the space, so this state needs an old disk, or a resize by 0.2.0.
+- A volume's limits on outstanding bytes and on I/O rates carry over from one session to the next.

@@ -73,3 +73,27 @@ lost everywhere can only be read.
 
 The simulator had skipped a snapshot that no server held. `lost_snapshot` now demands every block. Its first version read once, before a
 restarted holder had opened its store, and reported two losses that were none.
+
+## Details and rare cases
+
+- Each attempt on a volume with segments begins with a check, which changes no data and sets no space aside. It adds up the volume's
+  segments on all shards of a disk.
+- A segmented snapshot that the first segment's config still has as pending is deleted, because its create cannot have succeeded. The
+  rebuild also ends the pending snapshot operation of an unsegmented volume, but lists a cut that a node reports.
+- A release before 0.4.0 stored no summary, so unchanged configs are sent again to a node that registers with a level below 3. Without any
+  summary, the backup's snapshots and all reported ones are listed, and a reused name stays with the later snapshot.
+- Only a member serves a client, and only once a plan has listed the snapshot since the server's start. Its reply has `has_no_lease` unless
+  it has a lease and a plan has listed the snapshot since its last registration. A `ConfigChanged` with the epoch and the members precedes
+  such a reply, and the client follows the later epoch. The client uses the reply only if the other member answers the same request. A
+  member without a lease refuses while its epoch is sealed.
+- A former member is kept until both members hold each of its snapshots, except for blocks that are bad on it too. Meanwhile it still
+  accepts a copy, after it has retained an image, so a writer does not wait for the fetch where it is the only possible target. Such a
+  candidate is not evicted while the image lasts. If it lacks the space for that, it accepts the copy only once the source holds the
+  snapshots.
+- The repair of a volume's block heals every snapshot that shares it. After each attempt at one, the member reads that block in all
+  snapshots, and takes content with the same checksum from any image on its server. A snapshot that is still damaged is degraded at once.
+- Below feature level 4, the mirror instead sets space aside in memory, for as many rows as the primary pins. A mirror that then cannot
+  store a write leaves the pair, and is replaced like a lost one. So does a full mirror for a write that was under way when it began a fetch
+  that is already complete.
+- A move needs a target with space for the snapshots; a re-mirror does not. The target reports that space to placement as provisioned from
+  the start of the copy until it has fetched them or restarts.

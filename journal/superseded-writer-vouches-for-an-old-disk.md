@@ -37,3 +37,14 @@ as it does without a writer. A rolling upgrade does not wait, because a restarte
 
 **Tests.** `Level2WitnessTest`, `FeatureLevelTest.OnlyAPairThatIsCreatedAtLevel3HasAMinimumWitnessNumber`, `WitnessTest.SupersededWriterDoesNotVerifyAnOldDiskThatForgotItsSuccessor` and the three tests after it,
 `WitnessPolicyTest.SuccessionOutlastsTheLeaderAndKeepsTheEpoch`, and `succession.pml` with three controls.
+
+## Details and rare cases
+
+- A primary that has lost the number gets it back from the mirror, and never gives that client a higher one.
+- The members know both facts only in memory. A primary that knows neither, as after a restart, has the controller record the next number as
+  soon as a client without one opens a session, so that its first write does not depend on a controller.
+- A release before 0.4.0 recorded no succession, so no client with a number is a witness for a pair that it created. For such a pair, the
+  controller records the current number at the writer's first request. That request does not wait for it.
+- A number that was offered is on both members, so the rejoin drops a higher one of a member that has restarted while its peer has not, or
+  that is suspect. A replica that may not serve alone refuses nobody as superseded. A client that only reads takes no number, and neither
+  does a delayed message of a client that has exited.
