@@ -58,3 +58,11 @@ The machine was shared and overloaded, so times are upper bounds.
 
 A copy does not keep its own block where the source sends an error marker. With versions for whole chunks, nothing
 proves that the block is current, since its chunk is sent because it has changed.
+
+## Details and rare cases
+
+- A copy stores up to eight such steps, at most 0.2 s after the data, so it resumes in the middle of a pass. Trims are sent with their
+  versions, so a copy that becomes a member can continue older copies.
+- A block that is bad on the source replaces the block of the copy only if its chunk is sent for another reason. Otherwise the copy keeps
+  its block, and gets only the source's mark. A copy without a watermark receives no trimmed chunk. Any other receives up to 256 adjacent
+  ones in one message.

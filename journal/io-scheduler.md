@@ -67,3 +67,12 @@ are the price of a short queue. A bulk window of 32 MiB instead of 8 changed not
 Bodies were parsed in the order of arrival within a zone. The token is now verified first, and tenants take
 turns. Beside 200 connections with invalid 8 KB bodies, another tenant's p99 fell from 157 to 5 ms. An
 unverified tenant name would be cheaper, but would let anyone fill another tenant's queue.
+
+## Details and rare cases
+
+- A standby's passes yield at its source and at its own server. They slow down when the mean latency of the shard's tenants rises by more
+  than a quarter, but not below 8 MiB/s of cost. They get 5% of the tenants' cost while the tenants' requests find, on average, 24 small
+  requests or more running. A reserved standby yields only while it lacks less than its server could send in 0.5 s.
+- A mirror cannot hold back a write, because other volumes' writes follow on the same link. It counts the write against its own window. If
+  it has an active light volume, or one of several tenants has over 8 MiB there, its acknowledgements make the primary hold that tenant to
+  the measured window.

@@ -171,3 +171,20 @@ None was kept. The congestion control is the host's setting.
 
 - Durable changes by block ([shared extents](shared-extents.md) keeps them in memory).
 - A paged index, which shards of a TiB need for the full gain.
+
+## Details and rare cases
+
+- Step 3 skips a block that a later generation overwrites in a batch before the last durable one: recovery redoes that write anyway. When
+  checkpoints fall behind, their queue deepens, and the last free log area fills only as fast as they advance. Beside tenants that wait for
+  single writes, a checkpoint that is not behind makes one request of up to 64 KiB at a time.
+- A chunk with about 14 scattered changes or more is read, verified and written back in one request, unless the disk's requests are cheap.
+- Half of the spare extents are the overlay's share, which it has even if members and standbys use every row. While it holds them, direct
+  writes have the other half. The target is that share plus the unprovisioned space, or plus a quarter of the unwritten space if that is
+  more. It is at most half of the stored data (64 MiB for a store with little), 3.7 million blocks, and summaries of 3.7 million rows. The
+  overlay only borrows the space of rows: each checkpoint leaves enough free extents for the new rows of the next generation, which ends
+  early if it fills more than 1/64 of the store's rows.
+- Under deep queues it measures that twice a second, by timing 64 of a generation's blocks in place and 2 MiB in spare extents.
+- A merge tries to read a block of a run five times in 0.6 s. If that fails, the block is bad.
+- Reading a range with a full overlay takes a request for each chunk and up to one for each block in a run. A sequential reader of 512 KiB
+  or more needs a fifth of those or fewer, because the store reads its runs ahead: by twice its outstanding bytes, up to 16 MiB, for up to
+  four readers.

@@ -72,3 +72,11 @@ not known how much was really sent twice.
   scenario now loses every writer's write first.
 - **The simulator does not catch `accept_delayed_sync`** in 1,000 seeds, presumably because the pair syncs again.
   The model and a scripted test do.
+
+## Details and rare cases
+
+- A request for a relay pays in advance for the client's handshakes and pings, with 9 KB, which is more than they take.
+- The unacknowledged bytes of a closed stream count for 6 s more. By then they have arrived or are gone: both sides reset a connection that
+  does not deliver them within 1.5 s, and a client that has been paused for 2 s closes its streams without forwarding anything.
+- A member also takes catch-up only from its present channel, and the primary closes a stream that it leaves.
+- Each stream has its own TLS session, which resumes that of the direct link.

@@ -58,3 +58,14 @@ The limits of 384 MiB, 30 minutes and 90% of the unused space are gone. Two gaps
 and a move onto a standby reserved no space until the target had reported it.
 
 Standbys start a few seconds into a test, so a test that assumes two replicas would fail only on a slow machine. A temporary build that started them within a second was run against the process tests to find those.
+
+## Details and rare cases
+
+- When at most 16 MiB are dirty, the source begins to queue new writes instead of marking their chunks dirty. The last pass can therefore
+  finish under any writer. It raises the watermark no further than the last write before the queue.
+- Once the writes so far are committed, the source sends the queue, without the blocks that a later one of those writes replaces. The
+  standby stores each write with its sequence number as the version, or with the highest version that the last pass may have installed, if
+  that is higher. Each batch raises the watermark.
+- A copy without a source gets it from the controller.
+- A server asks the controller about its cached copies every 30 s.
+- After a restart, its server treats it like a copy of an unavailable volume until the first answer.
