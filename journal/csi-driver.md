@@ -74,3 +74,8 @@ unregistered, and its node could neither mount nor unmount. The plugin now repla
 
 runc's `NoPivotRoot`, the usual way to run containers from an initramfs, unmounted the guest's `/proc` as soon as a container had a shared mount. The guest
 runs kubelet and containerd in a bind mount of its root instead.
+
+## Whether a volume is blank
+
+The first version passed the servers' last report of the used bytes from the attach to the node. A tester had a volume with data formatted: the report was missing for a new clone and after a restart of the controller, and it
+can be late. Refusing to attach without a report would have left the late ones. The node now asks its agent, which lists the volume's allocated ranges on the servers just before the format.

@@ -227,6 +227,28 @@ void AttachmentTable::settle(const std::string& volume_id,
       [finish_call = std::move(finish_call)]() mutable { finish_call(Status()); });
 }
 
+void AttachmentTable::query_data(const std::string& volume_id,
+                                 absl::AnyInvocable<void(Result<bool>)> on_done) {
+  constexpr Duration kQueryTimeout = std::chrono::seconds(25);
+  const auto entry = entries_.find(volume_id);
+  if (entry == entries_.end()) {
+    return on_done(
+        make_error(StatusCode::kFailedPrecondition, "volume {} is not attached", volume_id));
+  }
+  // The export's thread sets it before it posts a success.
+  const auto has_data = std::make_shared<bool>();
+  StatusCallback finish_call = start_export_call(
+      kQueryTimeout, [has_data, on_done = std::move(on_done)](const Status& status) mutable {
+        on_done(status.ok() ? Result<bool>(*has_data) : status);
+      });
+  threads_[entry->second.thread_index]->query_data(
+      entry->second.export_id,
+      [has_data, finish_call = std::move(finish_call)](const Result<bool>& result) mutable {
+        *has_data = result.value_or(true);
+        finish_call(result.status());
+      });
+}
+
 AttachmentTable::StatusCallback AttachmentTable::start_export_call(Duration timeout,
                                                                    StatusCallback on_done) {
   const std::uint64_t call_id = ++last_export_call_id_;

@@ -38,6 +38,8 @@ class AttachmentTable {
   // zone.
   void refresh(const std::string& volume_id,
                absl::AnyInvocable<void(Result<ExportedVolume>)> on_done);
+  // `on_done` receives whether the servers store any data of the volume.
+  void query_data(const std::string& volume_id, absl::AnyInvocable<void(Result<bool>)> on_done);
 
   // `on_done` receives whether the volume was attached, after its requests have drained. With an
   // `attachment_number`, any other attachment of the volume stays.

@@ -75,6 +75,10 @@ Status AgentClient::settle_attachment(const ExportedVolume& volume) {
       .status();
 }
 
+Result<bool> AgentClient::query_data(const std::string& volume_id) {
+  return call<bool>({.target = get_target({.id = volume_id}) + "/allocation"}, "/has_data");
+}
+
 Status AgentClient::refresh_attachment(const ExportedVolume& volume) {
   return call<ExportedVolume>({.method = "POST", .target = get_target(volume) + "/refresh"},
                               "/attachment")

@@ -49,6 +49,8 @@ class AgentClient {
   // Waits a few seconds for the writes in progress, and changes nothing. Fails with
   // FAILED_PRECONDITION while the volume has a client.
   Status settle_attachment(const ExportedVolume& volume);
+  // Whether the volume's servers store any data of it now.
+  Result<bool> query_data(const std::string& volume_id);
   // Makes the agent fetch the attachment's present state from the zone.
   Status refresh_attachment(const ExportedVolume& volume);
   // Succeeds, without effect, if the agent no longer has this attachment of the volume.

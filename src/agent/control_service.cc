@@ -109,6 +109,10 @@ void handle_request(AttachmentTable& table, AgentKey& key, const AgentIdentity& 
   if (is_call("POST", {"v1", "attachments", "*", "settle"})) {
     return table.settle(target->segments[2], make_replier<bool>("is_settled", std::move(respond)));
   }
+  if (is_call("GET", {"v1", "attachments", "*", "allocation"})) {
+    return table.query_data(target->segments[2],
+                            make_replier<bool>("has_data", std::move(respond)));
+  }
   if (is_call("POST", {"v1", "attachments", "*", "refresh"})) {
     return table.refresh(target->segments[2],
                          make_replier<ExportedVolume>("attachment", std::move(respond)));

@@ -97,6 +97,10 @@ void ExportThread::refresh_config(ExportId id, AttachedVolume::WriteCallback on_
   run_and_wait([&] { exports_.at(id).refresh_config(std::move(on_done)); });
 }
 
+void ExportThread::query_data(ExportId id, absl::AnyInvocable<void(Result<bool>)> on_done) {
+  run_and_wait([&] { exports_.at(id).query_data(0, std::move(on_done)); });
+}
+
 void ExportThread::remove_export(ExportId id, VolumeExport::DrainReason reason,
                                  Duration drain_timeout, Callback on_removed) {
   run_and_wait([&] {

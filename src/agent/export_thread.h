@@ -37,6 +37,8 @@ class ExportThread {
   void refresh_attachment(ExportId id, const pb::VolumeConfig& config);
   // `on_done` may never run if the export is removed first.
   void refresh_config(ExportId id, AttachedVolume::WriteCallback on_done);
+  // Likewise.
+  void query_data(ExportId id, absl::AnyInvocable<void(Result<bool>)> on_done);
   // Returns when the socket is gone. `on_removed` runs after the export has drained.
   void remove_export(ExportId id, VolumeExport::DrainReason reason, Duration drain_timeout,
                      Callback on_removed);

@@ -112,4 +112,17 @@ void VolumeExport::finish_drain(DrainReason reason) {
       [this, report_drained] { drain_timer_.start(Duration::zero(), report_drained); });
 }
 
+void VolumeExport::query_data(std::uint64_t offset,
+                              absl::AnyInvocable<void(Result<bool>)> on_done) {
+  AttachedVolume& volume = server_.get_volume();
+  if (offset >= volume.get_size()) return on_done(false);
+  volume.get_block_status(
+      {offset, volume.get_size() - offset},
+      [this, offset, on_done = std::move(on_done)](const Result<BlockStatus>& status) mutable {
+        if (!status.ok()) return on_done(status.status());
+        if (!status->data_ranges.empty()) return on_done(true);
+        query_data(offset + status->described_length, std::move(on_done));
+      });
+}
+
 }  // namespace bulkhead

@@ -46,6 +46,8 @@ class VolumeExport {
   void refresh_attachment(const pb::VolumeConfig& config) {
     server_.get_volume().refresh_attachment(config);
   }
+  // Asks the servers whether the volume stores any data from `offset` on.
+  void query_data(std::uint64_t offset, absl::AnyInvocable<void(Result<bool>)> on_done);
   void refresh_config(AttachedVolume::WriteCallback on_done) {
     server_.get_volume().refresh_config(std::move(on_done));
   }

@@ -48,7 +48,7 @@ std::vector<std::uint64_t> list_sample_offsets(std::uint64_t device_size) {
 }
 
 Status check_blank(BlockDevice& device, const FormatPolicy& policy) {
-  bool has_data = policy.has_data;
+  BULKHEAD_ASSIGN_OR_RETURN(has_data, policy.query_data());
   for (const std::uint64_t offset : list_sample_offsets(device.get_size())) {
     BULKHEAD_ASSIGN_OR_RETURN(data, device.read(offset, kTransferSize));
     has_data |= !is_zero(data);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,8 +26,8 @@ Result<const FileSystem*> find_file_system(std::string_view name);
 struct FormatPolicy {
   std::string requested_name;  // If it is empty, any existing file system is accepted.
   bool is_read_only = false;
-  bool has_data = false;                  // As the servers reported at the attach.
-  std::filesystem::path image_directory;  // For a sparse, unnamed file.
+  std::function<Result<bool>()> query_data;  // Whether the servers store any data of the volume.
+  std::filesystem::path image_directory;     // For a sparse, unnamed file.
 };
 
 // Returns the device's file system, and first creates it if the device is blank. A device that

@@ -11,9 +11,8 @@ namespace bulkhead::csi {
 inline constexpr const char* kDriverName = "bulkhead.csi";
 inline constexpr const char* kZoneTopologyKey = "topology.bulkhead.csi/zone";
 
-// Keys of publish_context: the sealed attach reply, and whether the volume held data at the attach.
+// The key of the sealed attach reply in publish_context.
 inline constexpr const char* kAttachmentKey = "attachment";
-inline constexpr const char* kHasDataKey = "has_data";
 
 // Everything that an attach call needs, so the controller plugin never contacts a node.
 struct NodeIdentity {

@@ -24,14 +24,13 @@ Result<bool> is_mount_of(const std::optional<MountPoint>& mount, const fs::path&
   return mount && mount->device_number == number;
 }
 
-Status mount_device(const fs::path& device_path, const spec::NodeStageVolumeRequest& request) {
+Status mount_device(NodeDevices& devices, const fs::path& device_path,
+                    const spec::NodeStageVolumeRequest& request) {
   const spec::VolumeCapability& capability = request.volume_capability();
-  const auto has_data = request.publish_context().find(kHasDataKey);
-  const FormatPolicy policy{
-      .requested_name = capability.mount().fs_type(),
-      .is_read_only = is_read_only(capability),
-      .has_data = has_data == request.publish_context().end() || has_data->second != "false",
-      .image_directory = request.staging_target_path()};
+  const FormatPolicy policy{.requested_name = capability.mount().fs_type(),
+                            .is_read_only = is_read_only(capability),
+                            .query_data = [&] { return devices.query_data(request.volume_id()); },
+                            .image_directory = request.staging_target_path()};
   fs::create_directories(request.staging_target_path());
   // The exclusive open keeps a second plugin from formatting or mounting the device meanwhile.
   auto device = KernelBlockDevice::open(device_path, KernelBlockDevice::Access::kExclusive);
@@ -47,10 +46,11 @@ Status mount_device(const fs::path& device_path, const spec::NodeStageVolumeRequ
                    request.staging_target_path()});
 }
 
-Status stage_file_system(const fs::path& device_path, const spec::NodeStageVolumeRequest& request) {
+Status stage_file_system(NodeDevices& devices, const fs::path& device_path,
+                         const spec::NodeStageVolumeRequest& request) {
   const std::string& path = request.staging_target_path();
   BULKHEAD_ASSIGN_OR_RETURN(earlier_mount, find_mount(path));
-  if (!earlier_mount) BULKHEAD_RETURN_IF_ERROR(mount_device(device_path, request));
+  if (!earlier_mount) BULKHEAD_RETURN_IF_ERROR(mount_device(devices, device_path, request));
   BULKHEAD_ASSIGN_OR_RETURN(mount, find_mount(path));
   BULKHEAD_ASSIGN_OR_RETURN(is_staged, is_mount_of(mount, device_path));
   if (!is_staged) {
@@ -148,7 +148,7 @@ Result<spec::NodeStageVolumeResponse> stage_volume(NodeDevices& devices,
       device_path,
       devices.open_device(request.volume_id(), request.publish_context().at(kAttachmentKey)));
   BULKHEAD_RETURN_IF_ERROR(request.volume_capability().has_mount()
-                               ? stage_file_system(device_path, request)
+                               ? stage_file_system(devices, device_path, request)
                                : check_readable(device_path));
   return spec::NodeStageVolumeResponse();
 }

@@ -93,8 +93,6 @@ Result<spec::ControllerPublishVolumeResponse> attach_volume(
   spec::ControllerPublishVolumeResponse response;
   StringMap& context = *response.mutable_publish_context();
   context[kAttachmentKey] = attachment.dump();
-  const json used_bytes = volume.value("used_bytes", json());
-  context[kHasDataKey] = used_bytes.is_number() && used_bytes > 0 ? "true" : "false";
   return response;
 }
 

@@ -286,15 +286,17 @@ def test_a_device_that_cannot_grow_in_use_grows_at_the_next_stage(driver, capabi
 
 
 def test_a_volume_without_a_superblock_is_not_formatted_if_it_holds_data(driver):
-    """The data lies where the node does not look, so only the servers' report reveals it."""
+    """The data lies where the node does not look, and is too new for the servers' reports."""
     volume_id = driver.create_volume("damaged")
     driver.access_directly(volume_id, lambda handle: write_range(handle, b"x" * 4096, 13 * MIB))
-    wait_until(lambda: driver.cli.run("volume", "show", volume_id)["used_bytes"], "a report")
-    with pytest.raises(CsiError, match="FAILED_PRECONDITION: the volume holds data"):
-        driver.mount_volume(volume_id)
-    driver.detach_volume(volume_id)
-    content = driver.access_directly(volume_id, lambda handle: read_range(handle, 32 * MIB))
-    assert content.strip(b"\0") == b"x" * 4096
+    source = {"volume": {"volume_id": volume_id}}
+    clone_id = driver.create_volume("damaged-clone", volume_content_source=source)
+    for damaged_id in (clone_id, volume_id):
+        with pytest.raises(CsiError, match="FAILED_PRECONDITION: the volume holds data"):
+            driver.mount_volume(damaged_id)
+        driver.detach_volume(damaged_id)
+        content = driver.access_directly(damaged_id, lambda handle: read_range(handle, 32 * MIB))
+        assert content.strip(b"\0") == b"x" * 4096
 
 
 @pytest.mark.skipif(Path("/dev/ublk-control").exists(), reason="this host has ublk")

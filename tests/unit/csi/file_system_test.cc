@@ -54,7 +54,9 @@ class MemoryDevice final : public BlockDevice {
 };
 
 FormatPolicy make_policy(const std::string& name, bool has_data = false) {
-  return {.requested_name = name, .has_data = has_data, .image_directory = ::testing::TempDir()};
+  return {.requested_name = name,
+          .query_data = [=] { return has_data; },
+          .image_directory = ::testing::TempDir()};
 }
 
 Status run_checker(const MemoryDevice& device, const std::string& name) {
