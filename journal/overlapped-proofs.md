@@ -97,3 +97,8 @@ slow disk. The primary counted neither answer as progress, took the mirror for s
 - The mirror logs them unless it knows of a fence, and confirms before it flushes. The primary then logs them too, so a write takes one
   round trip. If the pairing ends first, the primary sequences them again after the rejoin or the cutover.
 - The primary leaves a proof to the client only while it is in that pairing itself.
+
+## A tester's find
+
+Only a pairing cleared the ranges of forwarded writes. After a cutover whose new mirror died before it paired, or a promotion of the former primary, reads of those blocks waited for a new pair although
+the write was settled. Both now clear the ranges. The tester's two probes failed before that, and became tests in `ForwardedWriteTest`.

@@ -219,6 +219,7 @@ void Replica::adopt_cutover(Epoch sealed_epoch) {
     history.append_cutover(cutover);
   }
   set_history({history.get_list(), sealed_epoch});
+  forwarded_ranges_.clear();  // The new pair begins with equal content.
   record_.set_writer_id(0);
 }
 
@@ -242,6 +243,7 @@ void Replica::finish_rebuild() {
 // An operator has declared that this replica's data is the volume's.
 void Replica::promote_kept_copy(const pb::VolumeConfig& config) {
   set_history(PairHistory::create_promoted(config.history_id(), node_id_, stored_.last_sequence));
+  forwarded_ranges_.clear();
   record_.clear_copy_progress();
   record_.clear_is_stale();
   record_.clear_is_suspect();

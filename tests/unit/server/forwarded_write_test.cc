@@ -56,6 +56,29 @@ class Level3ForwardedWriteTest : public ForwardedWriteTest {
   Level3ForwardedWriteTest() : ForwardedWriteTest(FeatureLevel::kLevel3) {}
 };
 
+TEST_F(ForwardedWriteTest, CutoverSettlesItAlthoughTheNewMirrorNeverPairs) {
+  lose_mirror_and_writer();
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  servers[0].grants.clear_copies();
+  kill_server(2);
+  commit_epoch(0, 2, {0});
+  world.run_for(2s);
+  expect_value(start_read(open_client(), kWrittenBlock), 'a');
+}
+
+TEST_F(ForwardedWriteTest, PromotionOfTheFormerPrimarySettlesIt) {
+  lose_mirror_and_writer();
+  commit_epoch(1, 2, {0});
+  world.run_for(2s);
+  ASSERT_TRUE(find_replica(0)->is_former_member());
+  config.set_history_id(config.epoch() + 1);
+  force_new_attachment({});
+  commit_epoch(0, 1, {0});
+  world.run_for(2s);
+  expect_value(start_read(open_client(), kWrittenBlock), 'a');
+}
+
 TEST_F(ForwardedWriteTest, WriteTakesOneRoundTripToTheMirror) {
   world.get_fabric().get_options().latency = {10ms, 10ms};
   const Duration started_at = world.get_time();
