@@ -10,7 +10,7 @@ endif()
 # entries. This file is outside them, and is named by its inputs.
 separate_arguments(flags UNIX_COMMAND "${CMAKE_CXX_FLAGS_RELEASE} -std=c++${CMAKE_CXX_STANDARD} -x c++-header
   -DFMT_SHARED -DSPDLOG_COMPILED_LIB -DSPDLOG_FMT_EXTERNAL -DSPDLOG_SHARED_LIB -DGTEST_HAS_PTHREAD=1")
-execute_process(COMMAND ${CMAKE_CXX_COMPILER} ${flags} -E -P ${CMAKE_CURRENT_LIST_DIR}/precompiled.h
+execute_process(COMMAND ${CMAKE_CXX_COMPILER} ${flags} -E -P -C -dD ${CMAKE_CURRENT_LIST_DIR}/precompiled.h
                 OUTPUT_VARIABLE preprocessed COMMAND_ERROR_IS_FATAL ANY)
 string(SHA1 digest "${CMAKE_CXX_COMPILER_VERSION} ${flags} ${preprocessed}")
 set(header $ENV{HOME}/.cache/bulkhead/${digest}/precompiled.h)
