@@ -25,6 +25,14 @@ snapshots of a volume for the tenant to delete, which is the safe side.
 One function decides for snapshots and backups, and for single volumes and groups: only a run that is intact in every volume counts. Counting for each volume would let one volume rotate out its part of the
 last whole group while another's backups fail.
 
+**Wrong guess.** Counting over the group's present volumes looked sufficient. A tester deleted one volume, and the runs of the others then rotated out every whole group. Comparing a run's number of volumes with its
+holders would spare the runs from before a volume was added, but cannot tell a departed volume from a part that has failed or is being deleted. A group's mark now depends on its volumes, so any change leaves `keep` runs to the tenant.
+
+The same tester raised `keep` during a long backup, whose job then deleted by the earlier count. A job now checks the schedule's revision after its backup, and is repeated if that has changed.
+
+Two more finds: a group revert that one volume had refused could not be repeated, because the schedule had meanwhile deleted its snapshot. Marking all volumes until all have reverted would need a further commit and a way to clear
+the mark, so a schedule instead keeps the snapshot of each volume's last revert. And two volumes can share a series of backups, whose name has 32 bits, so retention also compares the volume's id.
+
 A degraded volume gets no scheduled snapshot. It would stay pending, refuse the tenant's own, and add commits to a storm.
 
 ## Cost

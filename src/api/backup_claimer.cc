@@ -66,6 +66,9 @@ void BackupClaimer::start_job(const pb::BackupClaim& claim) {
   request.set_is_group(claim.is_group());
   request.set_schedule_id(fmt::format("{:016x}", claim.owner_id()));
   request.set_keep_count(claim.keep_count());
+  request.set_schedule_target(
+      fmt::format("/v1/zones/{}/schedules/{}", zone_.get_name(), claim.schedule_name()));
+  request.set_schedule_revision(fmt::format("{:016x}", claim.revision()));
   const Result<std::string> job_id = jobs_.start_scheduled_job(
       std::move(call), [this, id = claim.claim_id()](const Result<std::string>& result) {
         if (job_ids_.erase(id) == 0) return;

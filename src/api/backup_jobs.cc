@@ -24,6 +24,7 @@ bool is_scheduled(const BackupCall& call) { return !call.request.schedule_id().e
 std::string serialize_parameters(pb::BackupRequest request) {
   request.clear_content_id();
   request.clear_keep_count();
+  request.clear_schedule_revision();
   return request.SerializeAsString();
 }
 

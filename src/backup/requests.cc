@@ -147,6 +147,10 @@ class RequestRunner {
   Result<json> back_up_snapshots() {
     BULKHEAD_ASSIGN_OR_RETURN(backups, create_backups());
     if (!request_.schedule_id().empty()) {
+      // The backup may have taken hours.
+      BULKHEAD_ASSIGN_OR_RETURN(schedule, context_.api->call({"GET", request_.schedule_target()}));
+      if (schedule.value("revision", "") != request_.schedule_revision())
+        return absl::AbortedError("the schedule has changed meanwhile, so its job is repeated");
       BULKHEAD_RETURN_IF_ERROR(
           delete_expired_backups(backups, request_.keep_count(), transfer_.thread_count));
     }

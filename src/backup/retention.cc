@@ -10,7 +10,7 @@ Status delete_expired_backups(std::span<const CreateResult> newest, std::size_t 
   std::vector<std::vector<Backup>> backups_by_volume;
   std::vector<std::vector<RetainedItem>> items_by_volume;
   for (const CreateResult& created : newest) {
-    const std::string& schedule_id = created.backup.manifest->source().schedule_id();
+    const pb::BackupSource& newest_source = created.backup.manifest->source();
     BULKHEAD_ASSIGN_OR_RETURN(backups, list_backups(created.backup.series, thread_count));
     std::vector<RetainedItem>& items = items_by_volume.emplace_back();
     std::vector<Backup>& owned_backups = backups_by_volume.emplace_back();
@@ -18,11 +18,13 @@ Status delete_expired_backups(std::span<const CreateResult> newest, std::size_t 
       // Its deletion was interrupted, and no manifest says any more who had begun it.
       if (backup.stage == Stage::kDeleted)
         BULKHEAD_RETURN_IF_ERROR(delete_backup(backup.series, backup.suffix, thread_count));
-      if (schedule_id.empty() || !backup.manifest.ok() ||
-          backup.manifest->source().schedule_id() != schedule_id) {
+      if (!backup.manifest.ok()) continue;
+      const pb::BackupSource& source = backup.manifest->source();
+      // Two volumes can share a series, whose name is a short hash.
+      if (source.schedule_id().empty() || source.schedule_id() != newest_source.schedule_id() ||
+          source.volume_id() != newest_source.volume_id()) {
         continue;
       }
-      const pb::BackupSource& source = backup.manifest->source();
       items.push_back(
           {source.snapshot_name(), source.snapshot_id(), backup.stage == Stage::kComplete});
       owned_backups.push_back(std::move(backup));

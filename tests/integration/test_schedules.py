@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import MIB, Cluster, connect_nbd, generate_data, wait_until, write_range
 from harness.api import Api
 from harness.counters import check_counters, open_writer, read_counter, write_counters
 from harness.etcd_loss import accept_rebuild, list_backup_arguments, lose_etcd, restore_etcd
@@ -16,13 +16,23 @@ CREATE = ("schedule", "create", "often", "--zone", "a", "--label", "app=db", "--
 
 
 def create_labeled_volume(cluster: Cluster, name: str, *options: str) -> None:
-    cluster.cli.run("volume", "create", name, "--zone", "a", "--size", "4MiB", "--label", "app=db",
+    cluster.cli.run("volume", "create", name, "--zone", "a", "--size", "32MiB", "--label", "app=db",
                     *options)
 
 
 def list_snapshot_names(cluster: Cluster, name: str) -> list[str]:
     snapshots = cluster.cli.run("snapshot", "list", name)["snapshots"]
     return [snapshot["name"] for snapshot in snapshots if snapshot["health"] != "pending"]
+
+
+def wait_for_snapshots(cluster: Cluster, name: str, count: int) -> None:
+    """Also counts those that retention deletes meanwhile."""
+    seen_names: set[str] = set()
+
+    def have_snapshots_arrived() -> bool:
+        seen_names.update(list_snapshot_names(cluster, name))
+        return len(seen_names) >= count
+    wait_until(have_snapshots_arrived, f"{count} snapshots", 120)
 
 
 @pytest.mark.sanitize
@@ -32,7 +42,7 @@ def test_group_schedule_keeps_restorable_backups_through_failures(
                             set=f"api.backup_stores.main.url={tmp_path.as_uri()}/store")
     cli = cluster.cli
     create_labeled_volume(cluster, "wal", "--encrypt")
-    create_labeled_volume(cluster, "data", "--segment-size", "1MiB")
+    create_labeled_volume(cluster, "data", "--segment-size", "8MiB")
     cli.run("snapshot", "create", "wal@manual")
     manual_id = cli.run("backup", "create", "wal@manual", "--to", "store://main")["id"]
     seen_names: set[str] = set()
@@ -75,6 +85,43 @@ def test_group_schedule_keeps_restorable_backups_through_failures(
     check_counters([read_counter(cluster, name) for name in ("wal-new", "data-new")])
 
 
+def test_running_backup_deletes_nothing_once_the_retention_is_raised(
+        start_cluster: Any, tmp_path: Path) -> None:
+    cluster = start_cluster(set=f"api.backup_stores.main.url={tmp_path.as_uri()}/store")
+    cli = cluster.cli
+
+    def list_backup_ids(key: str = "backups") -> set[str]:
+        return {backup["id"] for backup in cli.run("backup", "list", "--from", "store://main")[key]}
+
+    def update_schedule(*options: object) -> None:
+        cli.run("schedule", "update", "often", "--zone", "a", *options)
+
+    create_labeled_volume(cluster, "db")
+    cli.run(*CREATE[:-1], "300d", "--keep", 1, "--backup-to", "store://main")
+    first_ids = wait_until(list_backup_ids, "the first backup", 60)
+    write_range(connect_nbd(cluster.attach_volume("db")), generate_data(32 * MIB))
+    cli.run("volume", "set-limits", "db", "--iops", 1)
+    update_schedule("--every", "1s")
+    wait_until(lambda: list_backup_ids("unusable_backups"), "a running backup", 60)
+    update_schedule("--every", "300d", "--keep", 10)
+    cli.run("volume", "set-limits", "db", "--iops", 1000)
+    wait_until(lambda: list_backup_ids() - first_ids and not cli.run("backup", "status")["jobs"],
+               "the end of the job", 120)
+    assert list_backup_ids() > first_ids
+
+
+def test_schedule_keeps_the_group_to_which_one_of_its_volumes_has_reverted(
+        cluster: Cluster) -> None:
+    for name in ("wal", "data"):
+        create_labeled_volume(cluster, name)
+    cluster.cli.run(*CREATE[:-1], "300d", "--keep", 1, "--group")
+    (reverted_name,) = wait_until(lambda: list_snapshot_names(cluster, "wal"), "a snapshot", 60)
+    cluster.cli.run("volume", "revert", f"wal@{reverted_name}")
+    cluster.cli.run("schedule", "update", "often", "--zone", "a", "--every", "1s")
+    wait_for_snapshots(cluster, "data", 4)
+    assert all(reverted_name in list_snapshot_names(cluster, name) for name in ("wal", "data"))
+
+
 def test_deleted_schedule_that_a_restore_of_etcd_brings_back_deletes_nothing_earlier(
         cluster: Cluster, tmp_path: Path) -> None:
     create_labeled_volume(cluster, "db")
@@ -86,12 +133,7 @@ def test_deleted_schedule_that_a_restore_of_etcd_brings_back_deletes_nothing_ear
     lose_etcd(cluster)
     restore_etcd(cluster, tmp_path / "etcd")
     accept_rebuild(cluster)
-    seen_names: set[str] = set()
-
-    def have_snapshots_rotated() -> bool:
-        seen_names.update(list_snapshot_names(cluster, "db"))
-        return len(seen_names) >= 6
-    wait_until(have_snapshots_rotated, "further snapshots", 120)
+    wait_for_snapshots(cluster, "db", 6)
     assert earlier_name in list_snapshot_names(cluster, "db")
 
 

@@ -34,6 +34,8 @@ add_unit_bug_test(release_without_snapshots server
                   ServerSnapshotTest.FormerMemberIsKeptAndSuppliesTheLastCopy)
 add_unit_bug_test(require_full_size server
                   UndersizedMemberTest.BothServeTheOldSizeUntilTheyCanGrow)
+add_unit_bug_test(retain_across_group_changes controller
+                  ScheduleTest.KeepsTheLastWholeGroupOnceAVolumeIsDeleted)
 add_unit_bug_test(retain_damaged_snapshots controller
                   ScheduleTest.KeepsTheLastIntactSnapshotWhileLaterOnesAreDamaged)
 add_unit_bug_test(skip_startup_check server

@@ -7,6 +7,7 @@
 #include "common/retention.h"
 #include "controller/snapshots/revert_rules.h"
 #include "controller/snapshots/snapshot_rules.h"
+#include "controller/state/fingerprint.h"
 #include "controller/status/zone_views.h"
 #include "controller/volumes/volume_rules.h"
 
@@ -15,8 +16,27 @@ namespace {
 
 constexpr std::size_t kMaxScheduleNameSize = kMaxNameSize - sizeof("20270110T120000Z");
 constexpr std::uint64_t kMaxIntervalSeconds = std::uint64_t{366} * 24 * 3600;
-// A group keeps up to twice as many after it gains a volume, and a volume holds 250.
 constexpr std::uint64_t kMaxKeepCount = 100;
+
+// A group's mark depends on its volumes, because runs that lack a volume must not displace the last
+// ones that have it. The result is never 0, which marks the tenant's own snapshots.
+std::uint64_t compute_owner_id(const pb::Schedule& schedule, std::uint64_t salt,
+                               const std::vector<const pb::VolumeRecord*>& volumes) {
+  std::uint64_t id = schedule.schedule_id() ^ salt;
+  if (schedule.is_group() && !is_bug_injected("retain_across_group_changes")) {
+    for (const pb::VolumeRecord* volume : volumes)
+      id += compute_fingerprint(std::to_string(volume->volume_id()));
+  }
+  return id | 1;
+}
+
+// Deleting its snapshot cancels a revert. One that has ended may be part of a group's, which must
+// be repeated if another volume has refused it.
+bool is_needed_by_revert(const pb::VolumeRecord& volume, const std::string& snapshot_name) {
+  return snapshot_name == get_revert_snapshot_name(volume) ||
+         snapshot_name == volume.attributes().partly_reverted_snapshot() ||
+         snapshot_name == volume.snapshots().last_revert_snapshot_name();
+}
 
 }  // namespace
 
@@ -48,9 +68,12 @@ std::int64_t compute_grace_seconds(const pb::Schedule& schedule) {
 }
 
 ScheduledSnapshots::ScheduledSnapshots(const ZoneState& zone, const pb::Schedule& schedule,
-                                       std::uint64_t owner_id,
+                                       std::uint64_t salt,
                                        std::vector<const pb::VolumeRecord*> volumes)
-    : zone_(zone), schedule_(schedule), owner_id_(owner_id), volumes_(std::move(volumes)) {}
+    : zone_(zone),
+      schedule_(schedule),
+      owner_id_(compute_owner_id(schedule, salt, volumes)),
+      volumes_(std::move(volumes)) {}
 
 std::int64_t ScheduledSnapshots::compute_period(std::int64_t unix_seconds) const {
   const std::uint64_t phase =
@@ -147,11 +170,11 @@ std::optional<pb::ControllerRequest> ScheduledSnapshots::plan_deletion(
   for (std::size_t index = 0; index < volumes_.size(); ++index) {
     const pb::VolumeRecord& volume = *volumes_[index];
     for (const RetainedItem& item : items_by_volume[index]) {
-      // Deleting the snapshot of a revert would cancel that.
       if (item.snapshot_id >= floors[index] ||
           std::ranges::count(pinned_names, item.snapshot_name) > 0 ||
-          item.snapshot_name == get_revert_snapshot_name(volume) ||
-          item.snapshot_name == volume.attributes().partly_reverted_snapshot()) {
+          std::ranges::any_of(volumes_, [&](const pb::VolumeRecord* other) {
+            return is_needed_by_revert(*other, item.snapshot_name);
+          })) {
         continue;
       }
       pb::ControllerRequest request = make_request();
@@ -171,6 +194,8 @@ pb::BackupClaim ScheduledSnapshots::describe_backup(const Entry& snapshot) const
   claim.set_tenant(schedule_.tenant());
   claim.set_store_name(schedule_.backup_store());
   claim.set_owner_id(owner_id_);
+  claim.set_schedule_name(schedule_.name());
+  claim.set_revision(schedule_.revision());
   claim.set_keep_count(schedule_.keep_count());
   claim.set_snapshot_name(snapshot.label().name());
   claim.set_volume_id(volumes_.front()->volume_id());

@@ -25,8 +25,8 @@ class ScheduledSnapshots {
  public:
   using Entry = pb::SnapshotPlan::Entry;
 
-  // `volumes` is not empty.
-  ScheduledSnapshots(const ZoneState& zone, const pb::Schedule& schedule, std::uint64_t owner_id,
+  // `volumes` is not empty. `salt` is the value of kScheduleSaltKey.
+  ScheduledSnapshots(const ZoneState& zone, const pb::Schedule& schedule, std::uint64_t salt,
                      std::vector<const pb::VolumeRecord*> volumes);
 
   // The periods of different volumes and groups begin at different times.

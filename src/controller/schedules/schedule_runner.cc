@@ -170,8 +170,7 @@ std::optional<ScheduledSnapshots> ScheduleRunner::find_snapshots(const TargetKey
     if (volume == nullptr || !is_scheduled_volume(schedule->second, *volume)) return std::nullopt;
     volumes.push_back(volume);
   }
-  // 0 is the owner of the tenant's own snapshots.
-  return ScheduledSnapshots(zone_, schedule->second, (key.first ^ salt_) | 1, std::move(volumes));
+  return ScheduledSnapshots(zone_, schedule->second, salt_, std::move(volumes));
 }
 
 // Deletions come first, because they may free the quota that the next snapshot needs.

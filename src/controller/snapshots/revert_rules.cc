@@ -47,6 +47,7 @@ Status start_revert(pb::VolumeRecord& volume, const pb::ControllerRequest& reque
   catalog.set_pending_revert_fingerprint(compute_request_fingerprint(request));
   catalog.set_last_revert_refusal(pb::SNAPSHOT_NOT_HELD);
   catalog.clear_reverted_fingerprint();
+  catalog.set_last_revert_snapshot_name(entry->label().name());
   if (!volume.has_layout()) return {};
   catalog.set_was_whole_before_revert(check_not_partly_reverted(volume).ok());
   volume.mutable_attributes()->set_partly_reverted_snapshot(entry->label().name());

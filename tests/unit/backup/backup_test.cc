@@ -2,6 +2,7 @@
 
 #include "backup/deletion.h"
 #include "backup/object_codec.h"
+#include "backup/retention.h"
 #include "tests/unit/backup/fakes.h"
 
 namespace bulkhead::backup {
@@ -36,6 +37,28 @@ TEST_F(BackupTest, IncrementalReadsOnlyTheChangedBlocksAndWritesOneIndex) {
   EXPECT_EQ(second->backup.manifest->base(), first.suffix);
   EXPECT_EQ(list_keys(".index").size(), 3 + 1);
   EXPECT_EQ(restore_image(second->backup).value(), snapshots_[2]);
+}
+
+// The two ids have the same series.
+TEST_F(BackupTest, RetentionDeletesOnlyTheSchedulesBackupsOfTheSameVolume) {
+  const auto back_up = [this](const char* volume_id, const char* schedule_id, std::uint64_t id) {
+    CreateOptions options = make_create_options(snapshots_, id);
+    options.source.set_volume_id(volume_id);
+    options.source.set_schedule_id(schedule_id);
+    options.source.set_snapshot_name(std::to_string(id));
+    MemoryDevice device(snapshots_[id], &snapshots_);
+    return create_backup(store_, device, options, kSerialTransfer).value();
+  };
+  ASSERT_EQ(generate_backup_id("vol-8732").series, generate_backup_id("vol-21292").series);
+  back_up("vol-8732", "s", 1);
+  const std::array kept{back_up("vol-21292", "s", 1), back_up("vol-8732", "", 1),
+                        back_up("vol-8732", "s", 2)};
+  ASSERT_EQ(delete_expired_backups({&kept.back(), 1}, 1, 1), Status());
+  EXPECT_EQ(list_backups(store_, "", 1)->size(), kept.size());
+  for (const CreateResult& created : kept) {
+    EXPECT_EQ(restore_image(created.backup).value(),
+              snapshots_[created.backup.manifest->source().snapshot_id()]);
+  }
 }
 
 TEST_F(BackupTest, SnapshotWithTheSameIdAndOtherContentIsNoBase) {

@@ -53,7 +53,11 @@ class ScheduleTest : public SnapshotZoneTest {
       }
       if (const std::uint64_t pending_id = get_pending_snapshot_id(record); pending_id != 0) {
         hold_snapshot(node_id, id, "", pending_id).clear_label();
-        report.mutable_progress()->set_last_snapshot_id(pending_id);
+        pb::SnapshotProgress& progress = *report.mutable_progress();
+        if (progress.last_snapshot_id() == pending_id) continue;
+        progress.mutable_last_snapshot_evidence()->set_unchanged_since_id(
+            progress.last_snapshot_id());
+        progress.set_last_snapshot_id(pending_id);
       }
     }
   }
@@ -132,6 +136,18 @@ TEST_F(ScheduleTest, KeepsTheLastIntactSnapshotWhileLaterOnesAreDamaged) {
   first_damaged_id_ = UINT64_MAX;
   run_for(10s);
   EXPECT_THAT(list_names(id_), testing::Not(Contains(intact.label().name())));
+}
+
+TEST_F(ScheduleTest, KeepsTheLastWholeGroupOnceAVolumeIsDeleted) {
+  create_labeled_volume("other");
+  create_schedule("keep_count: 1 is_group: true");
+  run_for(130s);
+  ASSERT_THAT(list_names(id_), SizeIs(1));
+  const std::string name = list_names(id_).back();
+  ASSERT_EQ(get_code("volume {name: 'other'} delete_volume {is_restorable: true}"),
+            StatusCode::kOk);
+  run_for(180s);
+  EXPECT_THAT(list_names(id_), testing::AllOf(Contains(name), SizeIs(2)));
 }
 
 TEST_F(ScheduleTest, IsLateWhileAVolumeIsDegradedAndLeavesNoPendingSnapshot) {
