@@ -1,4 +1,4 @@
-// Attaches a volume through the API, and prints the attachment. See docs/client-library.md.
+// Attaches a volume through the API, and prints the attachment. See docs/using/client-library.md.
 #include <iostream>
 
 #include "api_client/api_client.h"

@@ -1,4 +1,4 @@
-// Backs up a snapshot, and prints the backup's id. See docs/backups.md.
+// Backs up a snapshot, and prints the backup's id. See docs/using/backups.md.
 #include <iostream>
 
 #include "backup/requests.h"

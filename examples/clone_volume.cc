@@ -1,4 +1,5 @@
-// Takes a snapshot of a volume, clones it, and prints the clone's id. See docs/client-library.md.
+// Takes a snapshot of a volume, clones it, and prints the clone's id. See
+// docs/using/client-library.md.
 #include <iostream>
 
 #include "api_client/api_client.h"

@@ -1,4 +1,4 @@
-// Increments a durable counter in the first bytes of a volume. See docs/client-library.md.
+// Increments a durable counter in the first bytes of a volume. See docs/using/client-library.md.
 #include <array>
 #include <bit>
 #include <filesystem>

@@ -1,5 +1,5 @@
 // Attaches an encrypted volume, writes a text at its start, and detaches it. See
-// docs/client-library.md.
+// docs/using/client-library.md.
 #include <iostream>
 
 #include "api_client/api_client.h"

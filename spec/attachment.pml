@@ -1,5 +1,5 @@
 /*
- * Attach and forced detach at the controller (docs/controller.md), with two agents that have the
+ * Attach and forced detach at the controller (docs/internals/controller.md), with two agents that have the
  * same host name. A request stays in the network for ever, so it may be late or repeated.
  */
 

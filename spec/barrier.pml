@@ -1,6 +1,6 @@
 /*
  * The source of a live migration holds a write whose client exits, and the destination reads that
- * block ("Failures" in docs/live-migration.md). The source's agent may take any time for each step.
+ * block ("Failures" in docs/using/live-migration.md). The source's agent may take any time for each step.
  * With LACKS_AGENT_ID, a primary of release 0.4.0 does not wait for that agent's session until it
  * has a writer number.
  */

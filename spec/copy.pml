@@ -1,4 +1,4 @@
-/* Copies with watermarks (docs/copies.md): three replicas of two chunks, several cutovers, either
+/* Copies with watermarks (docs/internals/copies.md): three replicas of two chunks, several cutovers, either
  * member as the source, and copies that stop at any message.
  * Property: the candidate equals its source at every cutover.
  * From `replication` it takes that the members hold prefixes of one sequence of writes. A chunk has

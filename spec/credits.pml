@@ -1,5 +1,5 @@
 /*
- * The credit of one member, in either role (docs/space.md). The primary keeps the same account for
+ * The credit of one member, in either role (docs/operating/space.md). The primary keeps the same account for
  * each member, and the peer's can only delay a write, so the peer has a log and rows but no limit.
  * `row_mask` has the chunks in which a write allocates nothing: those with a row that only the head
  * reads. A chunk with data and no such row is shared with a snapshot or an origin.

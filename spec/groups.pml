@@ -1,5 +1,5 @@
 /*
- * One group snapshot of two volumes ("Groups" in docs/snapshot-protocol.md). An application begins
+ * One group snapshot of two volumes ("Groups" in docs/internals/snapshot-protocol.md). An application begins
  * each write after the last one was acknowledged, so a cut is consistent if it has a prefix of them.
  * A volume is one pair that never loses a record, which `replication` provides. The agent restarts
  * or reopens a volume, a detached volume is attached and written elsewhere, and the controller's

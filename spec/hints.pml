@@ -1,6 +1,6 @@
 /*
  * One call that has to outlive the loss of etcd together with one server: a fence, another change
- * (an attach or a deletion), or a promotion (docs/etcd-recovery.md). Nodes 0 and 1 are the members,
+ * (an attach or a deletion), or a promotion (docs/operating/etcd-recovery.md). Nodes 0 and 1 are the members,
  * and any node may be cut off, restart, or be late for the rebuild. The one server is lost, or has
  * an old disk. Before a fence succeeds, a member may also be removed. `rebuild` has the cutovers.
  */

@@ -1,4 +1,4 @@
-/* Retained images (docs/former-members.md): one block on three servers, one of which has bit rot.
+/* Retained images (docs/operating/former-members.md): one block on three servers, one of which has bit rot.
  * Writes may stay unacknowledged, either member may copy onto the third server's former member, and
  * a copy may stop, or lose its source for good.
  * Properties: no copy or deletion destroys the last intact copy of the acknowledged content; a pair

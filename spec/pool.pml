@@ -1,5 +1,5 @@
 /*
- * The physical space of a disk with two shards (docs/space.md), in rows. Each shard has one volume
+ * The physical space of a disk with two shards (docs/operating/space.md), in rows. Each shard has one volume
  * and one standby, which may be promoted beyond the provisioned capacity. `credits` shows that a
  * member's writes stay within its credit. A write pins a row for a snapshot only while the sizes
  * and the pinned rows fit the capacity.

@@ -1,5 +1,5 @@
 /*
- * The rebuild of one volume's record after a loss of etcd (docs/etcd-recovery.md). The controller
+ * The rebuild of one volume's record after a loss of etcd (docs/operating/etcd-recovery.md). The controller
  * knows no server until it reports, and any server may be late.
  */
 

@@ -1,6 +1,6 @@
 /*
  * One pair in one epoch, whose primary may move between the direct link and two relays at any time
- * (docs/relay.md). Each channel is FIFO, and may hang for any time or die with a prefix delivered,
+ * (docs/internals/relay.md). Each channel is FIFO, and may hang for any time or die with a prefix delivered,
  * so frames of different channels arrive in any order. Flushes, crashes and epochs are left to
  * replication.pml. A write is its sequence number, and catch-up is one message.
  */

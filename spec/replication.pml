@@ -1,5 +1,5 @@
 /*
- * The protocol of docs/replication.md, for one block of one volume. README.md lists the
+ * The protocol of docs/internals/replication.md, for one block of one volume. README.md lists the
  * abstractions. Every d_step is one action; a message is a variable that a later action consumes,
  * so it can be late by any amount, or lost.
  */

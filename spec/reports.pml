@@ -1,5 +1,5 @@
 /*
- * One node's reports of changes to two placement leaders (docs/recovery.md). An entry is a value,
+ * One node's reports of changes to two placement leaders (docs/internals/recovery.md). An entry is a value,
  * of which 0 is absence. A session delivers its reports in order, but may lose any, and may deliver
  * after the next session has begun. A leader's answer may be late or lost.
  */

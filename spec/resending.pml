@@ -1,6 +1,6 @@
 /*
  * A client that keeps each request until its answer, through reconnections and through crashes and
- * upgrades of the agent (docs/vhost-user-blk.md). It has two descriptors and one block, and no two
+ * upgrades of the agent (docs/using/vhost-user-blk.md). It has two descriptors and one block, and no two
  * writes in flight. It may also exit, and another client follows. With KERNEL_TRACKS, the client
  * itself knows what is unanswered, as ublk's driver does.
  *

@@ -1,5 +1,5 @@
 /*
- * Resizes of two volumes that share both servers (docs/controller.md). Placement admits any size,
+ * Resizes of two volumes that share both servers (docs/internals/controller.md). Placement admits any size,
  * because its reservations may be outdated, or lost with its leader.
  */
 

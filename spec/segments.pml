@@ -1,5 +1,5 @@
 /*
- * Two live clients claim the segments of one attachment ("One writer" in docs/segments.md). A
+ * Two live clients claim the segments of one attachment ("One writer" in docs/using/segments.md). A
  * claim may take any time, as on a degraded segment, while a probe is answered.
  */
 

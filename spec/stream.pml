@@ -1,4 +1,4 @@
-/* A standby's stream (docs/copies.md): passes, the queue of writes beside the last pass, batches
+/* A standby's stream (docs/internals/copies.md): passes, the queue of writes beside the last pass, batches
  * that are late or lost, a crash of the standby, and a cutover from either member.
  * Properties: a standby with a consistent prefix equals the volume at that write, and the standby
  * equals the survivor once that has sent what either lists after the watermark. A promoted standby

@@ -1,6 +1,6 @@
 /*
  * Live clients of one attachment, and a restarted member that one of them verifies ("One writer" in
- * docs/replication.md). The pair is one log here, and the disk may go back to any earlier state.
+ * docs/internals/replication.md). The pair is one log here, and the disk may go back to any earlier state.
  */
 
 #define CLIENT_COUNT 3

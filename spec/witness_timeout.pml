@@ -1,6 +1,6 @@
 /*
  * The release of a restarted member whose peer stays down ("The witness timeout" in
- * docs/replication.md). There is no clock, so the timeout may end at any moment. The operator's
+ * docs/internals/replication.md). There is no clock, so the timeout may end at any moment. The operator's
  * statement may be false: the member's disk can go back to any earlier state. history.pml shows that
  * the peer's later writes are then kept.
  */

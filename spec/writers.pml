@@ -1,5 +1,5 @@
 /*
- * Writers that leave with a write in flight ("Reads" in docs/replication.md), for one block. The
+ * Writers that leave with a write in flight ("Reads" in docs/internals/replication.md), for one block. The
  * writers follow each other, with or without a detach: the rule does not look at attachments.
  *
  * replication.pml covers leases, seals and fences, so here a failover and a cutover are one step.

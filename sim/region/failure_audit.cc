@@ -15,7 +15,7 @@ namespace {
 
 constexpr double kFloorLinkShare = 0.85;
 
-// The targets of docs/write-stall.md.
+// The targets of docs/concepts/write-stall.md.
 double get_stall_limit(double floor_seconds) { return 1.5 + 1.25 * floor_seconds; }
 bool is_forecast_accurate(double expected_seconds, double stall_seconds) {
   return std::abs(expected_seconds - stall_seconds) <= std::max(1.0, 0.25 * stall_seconds);

@@ -16,7 +16,7 @@ constexpr double kCallsPerSecondPerServer = 1000.0 / kServersPerApiInstance;
 constexpr double kCallersPerServer = 10'000.0 / kServersPerApiInstance;
 constexpr std::size_t kCallerTenantCount = 100;
 constexpr double kPromisedLatencySeconds = 0.2;
-// A real controller completes about 6,000 creates a second (docs/methods/scale.md).
+// A real controller completes about 6,000 creates a second (docs/reference/methods/scale.md).
 constexpr Duration kCallServiceTime = 160us;
 constexpr Duration kCommitLatency = 10ms;
 

@@ -33,8 +33,8 @@ class BudgetChecker {
     std::uint64_t byte_count;
   };
 
-  // The one exception in docs/guarantees.md: a server whose clock has stood still may use the rest
-  // of a grant.
+  // The one exception in docs/concepts/guarantees.md: a server whose clock has stood still may use
+  // the rest of a grant.
   static bool may_hold_expired_grant(ServerHost& server) {
     Process* process = server.get_process();
     return process != nullptr && process->get_time() <= process->get_frozen_time() + kGrantTerm;

@@ -7,8 +7,8 @@
 
 namespace bulkhead::sim {
 
-// Loses the zone's etcd and follows docs/etcd-recovery.md: it restores a backup, decides what the
-// rebuild leaves in doubt, and deletes the volumes whose create or purge had not returned.
+// Loses the zone's etcd and follows docs/operating/etcd-recovery.md: it restores a backup, decides
+// what the rebuild leaves in doubt, and deletes the volumes whose create or purge had not returned.
 class EtcdRestorer {
  public:
   EtcdRestorer(Workload& workload, const ServerHost& victim);

@@ -7,7 +7,7 @@
 namespace bulkhead::sim {
 
 // Checks that credits cover what the members have logged, that they fit the disks, and that no
-// member is deleted for space (docs/space.md).
+// member is deleted for space (docs/operating/space.md).
 class SpaceChecker {
  public:
   SpaceChecker(Verdict& verdict, Zone& zone) : verdict_(verdict), zone_(zone) {}

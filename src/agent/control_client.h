@@ -28,7 +28,7 @@ struct AgentIdentity {
   std::string agent_id;
 };
 
-// Blocking calls to the agent's control socket (docs/attaching.md).
+// Blocking calls to the agent's control socket (docs/using/attaching.md).
 class AgentClient {
  public:
   // `loop` must not be running: each call runs it.

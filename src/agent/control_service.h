@@ -8,7 +8,7 @@
 
 namespace bulkhead {
 
-// Answers the calls of the control socket, which docs/attaching.md lists.
+// Answers the calls of the control socket, which docs/using/attaching.md lists.
 HttpHandler make_control_handler(AttachmentTable& table, AgentKey& key, AgentIdentity identity,
                                  const TlsFiles& credentials);
 

@@ -181,7 +181,7 @@ Status resume_servers(const CliSession& session) {
   return change_mode(session, {{"mode", "in_service"}}, "is in service.");
 }
 
-// The cases of "The loss of a failure domain" in docs/capacity-planning.md.
+// The cases of "The loss of a failure domain" in docs/operating/capacity-planning.md.
 std::string describe_writer_outcome(const json& forecast) {
   if (forecast.at("no_target_count") != 0 || forecast.at("unavailable_count") != 0)
     return "some wait for the servers' return";

@@ -12,7 +12,7 @@
 namespace bulkhead {
 
 // Lets the volumes of a group begin to name its snapshot at one instant, although different threads
-// serve them. It is thread-safe. See "Groups" in docs/snapshot-protocol.md.
+// serve them. It is thread-safe. See "Groups" in docs/internals/snapshot-protocol.md.
 class GroupCutTable {
  public:
   // One attempt at a group snapshot in this process.

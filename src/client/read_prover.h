@@ -8,8 +8,8 @@
 namespace bulkhead {
 
 // Asks the mirror for a read's proof while the primary reads the data, which saves the primary's
-// round trip to it ("Reads" in docs/replication.md). It proves one read at a time. The primary
-// proves all others, and any read for which the mirror is late or out of reach.
+// round trip to it ("Reads" in docs/internals/replication.md). It proves one read at a time. The
+// primary proves all others, and any read for which the mirror is late or out of reach.
 class ReadProver {
  public:
   struct Reply {

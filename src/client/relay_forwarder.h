@@ -7,7 +7,8 @@
 namespace bulkhead {
 
 // Forwards the encrypted stream between a volume's members while they cannot reach each other
-// (docs/relay.md). It uses their recovery ports, so that no tenant request is ahead of it.
+// (docs/internals/relay.md). It uses their recovery ports, so that no tenant request is ahead of
+// it.
 class RelayForwarder final : private NodeLink::Subscriber {
  public:
   RelayForwarder(ClientContext& context, std::string zone, VolumeId volume_id);

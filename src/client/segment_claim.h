@@ -9,8 +9,8 @@ namespace bulkhead {
 class VolumeSession;
 
 // Makes a client the only writer of all segments before it writes to any, because the servers keep
-// a writer number for each pair ("One writer" in docs/segments.md). A round claims segments, and
-// then checks for another writer. Of two clients, the one that checks later sees the other's
+// a writer number for each pair ("One writer" in docs/using/segments.md). A round claims segments,
+// and then checks for another writer. Of two clients, the one that checks later sees the other's
 // claims.
 class SegmentClaim {
  public:

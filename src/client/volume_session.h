@@ -17,7 +17,7 @@ namespace bulkhead {
 
 // Delivers a volume's queue to whichever node is its primary. While requests wait it learns of a
 // new config, in order of preference, from the primary, from a watch on the mirror, and from the
-// controller. See docs/client-library.md.
+// controller. See docs/using/client-library.md.
 class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter::Waiter {
  public:
   // `group` is null unless the pair is a segment, whose config may lack its members.

@@ -26,7 +26,7 @@ struct ControllerOptions {
 };
 
 // A zone's controller, leader or standby. It owns membership, volume configs, attachments and read
-// leases; see docs/controller.md.
+// leases; see docs/internals/controller.md.
 class Controller {
  public:
   Controller(Runtime& runtime, Network& network, Etcd& etcd, ControllerOptions options);

@@ -1,4 +1,4 @@
-// The CSI plugin, which `bulkhead csi --config FILE` executes. See docs/kubernetes.md.
+// The CSI plugin, which `bulkhead csi --config FILE` executes. See docs/using/kubernetes.md.
 
 #include <grpcpp/grpcpp.h>
 #include <spdlog/spdlog.h>

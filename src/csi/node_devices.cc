@@ -30,10 +30,11 @@ Status NodeDevices::check_support() {
   if (connector_) return connector_->check_support();
   Status status = agent_->query_ublk_support().status();
   if (status.ok() || absl::IsUnavailable(status)) return status;
-  return make_error(StatusCode::kFailedPrecondition,
-                    "this host cannot use ublk: {}. Prepare it as docs/ublk.md describes, or set "
-                    "node.protocol to \"nbd\", with which pods do not survive a crash of the agent",
-                    get_message(status));
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "this host cannot use ublk: {}. Prepare it as docs/using/ublk.md describes, or set "
+      "node.protocol to \"nbd\", with which pods do not survive a crash of the agent",
+      get_message(status));
 }
 
 Result<std::filesystem::path> NodeDevices::open_device(const std::string& volume_id,

@@ -7,8 +7,9 @@
 
 namespace bulkhead {
 
-// Reads the list of a region's machines (docs/deployment.md). A process is named ROLE-HOST and is
-// configured in hosts/HOST/ROLE, so adding or removing a machine renames no other process.
+// Reads the list of a region's machines (docs/operating/deployment.md). A process is named
+// ROLE-HOST and is configured in hosts/HOST/ROLE, so adding or removing a machine renames no other
+// process.
 Result<RegionSpec> load_inventory(const std::filesystem::path& path);
 
 }  // namespace bulkhead

@@ -1,7 +1,7 @@
 #pragma once
 
 // Raises the feature level of a stopped zone of 0.2.0 or 0.3.0, which this program refuses to
-// serve. See docs/upgrading.md.
+// serve. See docs/operating/upgrading.md.
 
 #include "etcd_admin/blocking_etcd.h"
 #include "protocol/feature_level.h"

@@ -10,7 +10,7 @@
 
 namespace bulkhead {
 
-// The formats are in docs/wire-format.md.
+// The formats are in docs/internals/wire-format.md.
 inline constexpr std::uint16_t kMinWireVersion = 1;
 inline constexpr std::uint16_t kMaxWireVersion = 1;
 inline constexpr std::size_t kHelloSize = 16;

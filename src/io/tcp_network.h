@@ -17,8 +17,8 @@ enum class Encryption {
   kAlways,
 };
 
-// The production Network (docs/wire-format.md). `tls` must have an identity. Its connections and
-// listeners may outlive it.
+// The production Network (docs/internals/wire-format.md). `tls` must have an identity. Its
+// connections and listeners may outlive it.
 std::unique_ptr<Network> create_tcp_network(EventLoop& loop, std::shared_ptr<TlsContext> tls,
                                             Encryption encryption);
 

@@ -10,9 +10,10 @@ namespace bulkhead {
 // A shard's largest number of replicas, each with the largest record, takes less than half of it.
 inline constexpr std::size_t kMaxFragmentedMessageSize = kGiB;
 
-// Carries messages above kMaxMessageSize in several frames ("Fragments" in docs/wire-format.md).
-// For the protocols without payloads in which a message lists all replicas of a node. Smaller
-// messages are sent unchanged, so the peer needs this class only for the larger ones.
+// Carries messages above kMaxMessageSize in several frames ("Fragments" in
+// docs/internals/wire-format.md). For the protocols without payloads in which a message lists all
+// replicas of a node. Smaller messages are sent unchanged, so the peer needs this class only for
+// the larger ones.
 class FragmentingConnection final : public Connection {
  public:
   // `on_progress` runs when either end has received a fragment. It must not destroy the connection.

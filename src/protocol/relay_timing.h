@@ -4,7 +4,8 @@
 
 namespace bulkhead {
 
-// These timeouts bound how late a relayed piece can cross either hop ("Budget" in docs/relay.md).
+// These timeouts bound how late a relayed piece can cross either hop ("Budget" in
+// docs/internals/relay.md).
 
 // A connection is reset if a ping or a close that follows the pieces has no answer after this long.
 inline constexpr Duration kRelayDeliveryTimeout = std::chrono::milliseconds(1500);

@@ -39,8 +39,9 @@ struct PairEntries {
   std::optional<pb::KeptCopyReport> kept_copy;
 };
 
-// Writes the lists of a node's reports ("Reports" in docs/recovery.md). They are whole until the
-// leader asks for a full report, and from then on hold only the entries that have changed.
+// Writes the lists of a node's reports ("Reports" in docs/internals/recovery.md). They are whole
+// until the leader asks for a full report, and from then on hold only the entries that have
+// changed.
 //
 // An entry has a state, whose changes are sent promptly, and figures such as its stored bytes,
 // which are refreshed at the leader's pace. Every field that is not a known figure is state.

@@ -9,7 +9,7 @@ namespace bulkhead {
 
 // A member marks each block that it finds bad with its origin, and a copy passes the marks on. A
 // write removes a mark, so a mark proves that the block has not changed since its origin
-// ("Bad blocks" in docs/replication.md).
+// ("Bad blocks" in docs/internals/replication.md).
 
 std::optional<BlockOrigin> find_block_origin(const Store& store, PairId id, std::uint64_t offset);
 // What is known now of the last write to the block.

@@ -10,7 +10,7 @@
 namespace bulkhead {
 
 // Decides which blocks a source sends next, and which watermark the candidate then has
-// (docs/copies.md). The replica must exist whenever a method is called.
+// (docs/internals/copies.md). The replica must exist whenever a method is called.
 class CopySchedule {
  public:
   struct Step {

@@ -41,7 +41,7 @@ struct CopyContext {
 };
 
 // Copies one replica to one candidate at the granted rate, seals the epoch, and has the candidate
-// completed (docs/copies.md).
+// completed (docs/internals/copies.md).
 class CopySource {
  public:
   CopySource(CopyContext& context, const Replica& replica, const pb::CopyGrant& grant);

@@ -1,4 +1,4 @@
-// How CopyTarget applies the batches of a stream ("Streams" in docs/copies.md).
+// How CopyTarget applies the batches of a stream ("Streams" in docs/internals/copies.md).
 
 #include "recovery/copy_target.h"
 

@@ -9,7 +9,8 @@
 namespace bulkhead {
 
 // Searches a copy's candidate for the blocks that its source has lost, one at a time. It goes by
-// their checksums, because a version covers many blocks ("Bad blocks" in docs/replication.md).
+// their checksums, because a version covers many blocks ("Bad blocks" in
+// docs/internals/replication.md).
 class LostBlockFinder final : public WriteObserver {
  public:
   // Receives content that the block had during the search, or an empty buffer.

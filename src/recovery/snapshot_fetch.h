@@ -17,9 +17,9 @@ struct FetchContext {
   CopyQueue reads;
 };
 
-// One attempt to get a cut from one holder ("Fetching" in docs/snapshot-protocol.md). The snapshot
-// starts as a copy of a neighbor or of the head, and receives only the blocks whose digests differ,
-// so it shares the rest. If it is whole already, only its bad blocks are fetched.
+// One attempt to get a cut from one holder ("Fetching" in docs/internals/snapshot-protocol.md). The
+// snapshot starts as a copy of a neighbor or of the head, and receives only the blocks whose
+// digests differ, so it shares the rest. If it is whole already, only its bad blocks are fetched.
 class SnapshotFetch {
  public:
   // kComplete means that the snapshot is whole and undamaged.

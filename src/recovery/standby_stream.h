@@ -8,7 +8,8 @@
 namespace bulkhead {
 
 // Keeps a replica's writes in memory until they are committed, and turns them into batches for its
-// standby ("Streams" in docs/copies.md). Whatever it cannot send becomes dirty in the ChunkSender.
+// standby ("Streams" in docs/internals/copies.md). Whatever it cannot send becomes dirty in the
+// ChunkSender.
 class StandbyStream final : public WriteObserver {
  public:
   // kStopped -> kQueuing -> kSending, and from each back to kStopped. While it is kQueuing, the

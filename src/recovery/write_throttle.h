@@ -8,7 +8,7 @@
 namespace bulkhead {
 
 // Derives the write rate at which a move converges from the rate that the move achieves
-// ("Moves under a fast writer" in docs/copies.md).
+// ("Moves under a fast writer" in docs/internals/copies.md).
 class WriteThrottle {
  public:
   // Totals since the copy began.

@@ -9,7 +9,8 @@ namespace bulkhead {
 
 CopySourceFacts describe_copy_source(NodeId source_id, const pb::BeginCopy& begin);
 
-// The rules that decide which of a copy's data can be reused ("Watermarks" in docs/copies.md).
+// The rules that decide which of a copy's data can be reused ("Watermarks" in
+// docs/internals/copies.md).
 
 // What a released former member holds, as a copy.
 pb::CopyProgress derive_former_progress(const Replica& former_member);

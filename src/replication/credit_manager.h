@@ -7,7 +7,7 @@
 namespace bulkhead {
 
 // Lets a primary sequence a write only if both members have logged a credit for the rows that it
-// may add to their heads or pin, and keeps those credits small (docs/space.md).
+// may add to their heads or pin, and keeps those credits small (docs/operating/space.md).
 class CreditManager {
  public:
   using PeerSender = absl::AnyInvocable<void(Replica&, const pb::PeerMessage&)>;

@@ -75,7 +75,8 @@ enum class Disposal {
   kKeepOtherHistory,
 };
 
-// The only code that permits deleting a replica or a retained image (docs/former-members.md).
+// The only code that permits deleting a replica or a retained image
+// (docs/operating/former-members.md).
 Disposal decide_disposal(const DisposalFacts& facts);
 // Whether the members would release a former member if their audits found nothing.
 bool awaits_only_audits(DisposalFacts facts);

@@ -10,9 +10,9 @@
 
 namespace bulkhead {
 
-// Forms pairs ("Rejoin" in docs/replication.md) and decides when a replica counts as degraded.
-// All messages of a pairing use one channel, the primary's connection or a relay, so they stay in
-// order.
+// Forms pairs ("Rejoin" in docs/internals/replication.md) and decides when a replica counts as
+// degraded. All messages of a pairing use one channel, the primary's connection or a relay, so they
+// stay in order.
 class PairManager {
  public:
   // Sends the peer the replica's writes after the given sequence number.

@@ -11,7 +11,7 @@ namespace bulkhead {
 class ReplicaTable;
 
 // The space that each member holds for the rows that its next writes may pin ("Snapshots" in
-// docs/space.md). A pin credit lasts until the member pairs again, also across a restart.
+// docs/operating/space.md). A pin credit lasts until the member pairs again, also across a restart.
 class PinLedger {
  public:
   PinLedger(Store& store, ReplicaTable& replicas) : store_(store), replicas_(replicas) {}

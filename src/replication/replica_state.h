@@ -7,8 +7,9 @@
 
 namespace bulkhead {
 
-// What a replica is to its pair ("States of a replica" in docs/former-members.md). Integrity says
-// whether it has lost writes. A partial one has no whole copy of any one time, and is also stale.
+// What a replica is to its pair ("States of a replica" in docs/operating/former-members.md).
+// Integrity says whether it has lost writes. A partial one has no whole copy of any one time, and
+// is also stale.
 enum class ReplicaState {
   // The config names its node.
   kMember,

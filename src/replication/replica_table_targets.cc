@@ -1,5 +1,5 @@
 // How ReplicaTable lets a copy begin on a replica that it may not delete: a former member, or a
-// stale member ("Retained images" in docs/former-members.md).
+// stale member ("Retained images" in docs/operating/former-members.md).
 
 #include <spdlog/spdlog.h>
 

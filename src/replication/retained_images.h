@@ -12,8 +12,8 @@ namespace bulkhead {
 class ReplicaTable;
 
 // The immutable images that a node retains of its replicas before a copy changes them
-// (docs/former-members.md). Each is a Replica with the role of a former member, and lies in the
-// store under a random id. Only ReplicaTable::try_delete_replica() deletes one.
+// (docs/operating/former-members.md). Each is a Replica with the role of a former member, and lies
+// in the store under a random id. Only ReplicaTable::try_delete_replica() deletes one.
 class RetainedImages {
  public:
   // By pair, oldest first. No list is empty.

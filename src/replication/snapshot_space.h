@@ -9,8 +9,8 @@
 namespace bulkhead {
 
 // Decides what a node's snapshots may take: pin credits, reverts and fetches ("Space" in
-// docs/snapshot-protocol.md). Below feature level 4, a mirror's grant takes the place of its pin
-// credit. A grant is not logged, and the primary debits it by its own rows.
+// docs/internals/snapshot-protocol.md). Below feature level 4, a mirror's grant takes the place of
+// its pin credit. A grant is not logged, and the primary debits it by its own rows.
 class SnapshotSpace {
  public:
   using PeerSender = absl::AnyInvocable<void(Replica&, const pb::PeerMessage&)>;

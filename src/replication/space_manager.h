@@ -17,7 +17,7 @@ namespace bulkhead {
 class ReplicaTable;
 
 // Allocates the store's space to a node's replicas, and evicts copies to make room ("Accounting" in
-// docs/disks.md).
+// docs/operating/disks.md).
 class SpaceManager {
  public:
   // What an allocation may evict. Each includes the earlier ones.
@@ -55,7 +55,7 @@ class SpaceManager {
   // Of a sparse file's file system. Evicts caches and standbys if that is nearly full.
   void set_file_system_free_bytes(std::uint64_t byte_count);
 
-  // From feature level 4, members give up the reservation of their size (docs/space.md).
+  // From feature level 4, members give up the reservation of their size (docs/operating/space.md).
   void enable_credits();
   [[nodiscard]] bool has_credits() const { return has_credits_; }
   PinLedger& get_pins() { return pins_; }

@@ -7,7 +7,8 @@
 namespace bulkhead {
 
 // What is known of a replica's acknowledged writes ("Restarts and old disks" in
-// docs/replication.md). See TrustTracker::is_trusted() for those that may serve or be copied alone.
+// docs/internals/replication.md). See TrustTracker::is_trusted() for those that may serve or be
+// copied alone.
 enum class Integrity {
   kProven,      // It has all of them.
   kPresumed,    // It has restarted, and nothing says that its disk has lost any.

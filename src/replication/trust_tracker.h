@@ -13,7 +13,7 @@ namespace bulkhead {
 class ReplicaTable;
 
 // What a node may conclude about its replicas after a restart ("Restarts and old disks" in
-// docs/replication.md).
+// docs/internals/replication.md).
 class TrustTracker {
  public:
   explicit TrustTracker(ReplicaTable& replicas) : replicas_(replicas) {}

@@ -10,8 +10,9 @@ namespace bulkhead {
 // Ends every range of chunks that reaches the end of its volume.
 inline constexpr std::uint64_t kMaxChunkCount = kMaxVolumeSize / kChunkSize;
 
-// For each chunk of a copy, the sequence number up to which it holds every write (docs/copies.md).
-// A pass goes from the first chunk to the last, so the watermarks never rise with the index.
+// For each chunk of a copy, the sequence number up to which it holds every write
+// (docs/internals/copies.md). A pass goes from the first chunk to the last, so the watermarks never
+// rise with the index.
 class Watermarks {
  public:
   using Spans = google::protobuf::RepeatedPtrField<pb::WatermarkSpan>;

@@ -7,7 +7,8 @@
 namespace bulkhead {
 
 // What a node knows of the client with each pair's current writer number ("One writer" in
-// docs/replication.md). It is kept only in memory, and without it that client may be anybody.
+// docs/internals/replication.md). It is kept only in memory, and without it that client may be
+// anybody.
 class WriterTable {
  public:
   struct LastClaim {

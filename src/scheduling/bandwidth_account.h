@@ -10,7 +10,7 @@ namespace bulkhead {
 // The outgoing bandwidth that the recovery traffic of all of a server's shards shares. Grants keep
 // the zone within its budget; this keeps the copies within what the server's link and processors
 // have left
-// ("Yielding" in docs/copies.md). Thread-safe.
+// ("Yielding" in docs/internals/copies.md). Thread-safe.
 class BandwidthAccount {
  public:
   // Copies are never held below this share, because writers may be waiting for them.

@@ -58,7 +58,7 @@ class IoTicket {
 
 // Decides when the requests of one shard enter its log, its disk and its links to the mirrors.
 // Those are first-in, first-out queues, so the rest wait with their owners. It does no I/O and has
-// no clock. docs/scheduling.md states the rules. It must be owned by a shared_ptr.
+// no clock. docs/internals/scheduling.md states the rules. It must be owned by a shared_ptr.
 class IoScheduler : public std::enable_shared_from_this<IoScheduler> {
  public:
   // A request takes a disk about as long as transferring this many more bytes.

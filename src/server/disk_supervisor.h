@@ -12,8 +12,9 @@
 
 namespace bulkhead {
 
-// Runs each of a server's disks independently of the others ("Several disks" in docs/disks.md), and
-// stops the daemon's main loop once none is left. It uses only that loop, and never blocks it.
+// Runs each of a server's disks independently of the others ("Several disks" in
+// docs/operating/disks.md), and stops the daemon's main loop once none is left. It uses only that
+// loop, and never blocks it.
 class DiskSupervisor {
  public:
   DiskSupervisor(Daemon& daemon, ServerOptions options);

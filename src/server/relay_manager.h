@@ -14,8 +14,9 @@
 
 namespace bulkhead {
 
-// Decides when a pair replicates through its client (docs/relay.md). The primary asks for relays
-// and chooses the channel. The mirror uses the channel of the last sync request that it accepted.
+// Decides when a pair replicates through its client (docs/internals/relay.md). The primary asks for
+// relays and chooses the channel. The mirror uses the channel of the last sync request that it
+// accepted.
 class RelayManager {
  public:
   struct Context {

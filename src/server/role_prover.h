@@ -6,8 +6,8 @@
 namespace bulkhead {
 
 // Proves for one session's requests that its node is still the primary ("Reads" in
-// docs/replication.md). The proof is an answer, from the mirror or (for a read) the controller, to
-// a message that was sent after the request began. It depends on no clock.
+// docs/internals/replication.md). The proof is an answer, from the mirror or (for a read) the
+// controller, to a message that was sent after the request began. It depends on no clock.
 class RoleProver {
  public:
   struct Context {

@@ -43,8 +43,8 @@ inline std::uint64_t get_writer_id(const pb::Open& open) {
   return open.writer_id() != 0 ? open.writer_id() : open.attachment_number();
 }
 
-// One client's I/O on one primary replica ("Writes" and "Reads" in docs/replication.md). Destroying
-// it drops every request that has no reply yet.
+// One client's I/O on one primary replica ("Writes" and "Reads" in docs/internals/replication.md).
+// Destroying it drops every request that has no reply yet.
 class Session {
  public:
   Session(SessionContext& context, Replica& replica, Connection& connection,

@@ -8,9 +8,10 @@
 
 namespace bulkhead {
 
-// Makes one session's client the volume's only writer ("One writer" in docs/replication.md). The
-// client must know its writer number before a write or a base read runs. Otherwise it could later
-// pass for a new client, and send a request that undoes its successor's writes.
+// Makes one session's client the volume's only writer ("One writer" in
+// docs/internals/replication.md). The client must know its writer number before a write or a base
+// read runs. Otherwise it could later pass for a new client, and send a request that undoes its
+// successor's writes.
 class WriterClaim {
  public:
   WriterClaim(WriterTable& writers, const Replica& replica, const pb::Open& open);

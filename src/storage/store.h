@@ -91,7 +91,7 @@ constexpr std::uint64_t get_provisioned_size(std::uint64_t replica_size, bool is
   return round_up(is_reserved ? replica_size : std::min(replica_size, 4 * kChunkSize), kChunkSize);
 }
 
-// A replica's part of the two accounts of space (docs/space.md).
+// A replica's part of the two accounts of space (docs/operating/space.md).
 struct Reservation {
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const {
     return get_provisioned_size(size, is_reserved && !is_overcommitted);
@@ -208,7 +208,7 @@ struct EvictableSpace {
   std::uint64_t committed_bytes = byte_count;  // The same in physical space.
 };
 
-// What a shard knows of its disk ("Accounting" in docs/disks.md). Up to 50 ms old.
+// What a shard knows of its disk ("Accounting" in docs/operating/disks.md). Up to 50 ms old.
 struct DiskSpace {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t other_reserved_bytes = 0;  // All of these are sums over the other shards.

@@ -43,7 +43,7 @@ Result<FileDescriptor> open_control_file() {
   FileDescriptor control(::open("/dev/ublk-control", O_RDWR | O_CLOEXEC));
   if (control.is_open()) return control;
   if (errno != ENOENT && errno != ENODEV) {
-    return make_system_error(errno, "cannot open /dev/ublk-control (see docs/ublk.md)");
+    return make_system_error(errno, "cannot open /dev/ublk-control (see docs/using/ublk.md)");
   }
   return absl::FailedPreconditionError(
       "this host has no /dev/ublk-control; run `modprobe ublk_drv`, which needs Linux 6.12 or "
@@ -269,7 +269,7 @@ Status check_privileges() {
     return {};
   }
   return absl::FailedPreconditionError(
-      "ublk needs an agent with CAP_SYS_ADMIN and CAP_SYS_RESOURCE; see docs/ublk.md");
+      "ublk needs an agent with CAP_SYS_ADMIN and CAP_SYS_RESOURCE; see docs/using/ublk.md");
 }
 
 }  // namespace

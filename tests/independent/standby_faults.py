@@ -186,6 +186,8 @@ def run_tree_standby_promotion_episode(testbed: Testbed, generator: random.Rando
     """The promoted standby has missed snapshots, reverts, resizes and backups of its volume."""
     if len(get_names(testbed, "server")) < 4:
         return  # The promoted copy would have no target.
+    if testbed.has_segments:
+        return  # A segment's standby cannot be promoted.
     with create_tree(testbed, generator) as tree:
         root = tree.volumes[0]
         tree.wait_until_healthy()

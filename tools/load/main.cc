@@ -1,4 +1,4 @@
-// Applies tenant load to volumes and verifies every read. See docs/load-generator.md.
+// Applies tenant load to volumes and verifies every read. See docs/internals/load-generator.md.
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>

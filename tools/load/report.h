@@ -22,7 +22,7 @@ struct RunRecord {
   }
 };
 
-// The format is in docs/load-generator.md.
+// The format is in docs/internals/load-generator.md.
 nlohmann::json build_report(const RunRecord& run, const std::vector<const LoadDriver*>& drivers);
 
 }  // namespace bulkhead::load

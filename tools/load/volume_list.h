@@ -9,7 +9,7 @@
 
 namespace bulkhead::load {
 
-// One line of the volume file (docs/load-generator.md).
+// One line of the volume file (docs/internals/load-generator.md).
 struct VolumeSpec {
   std::string name;
   std::size_t group_index = 0;

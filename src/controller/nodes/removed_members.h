@@ -8,7 +8,7 @@
 namespace bulkhead {
 
 // The members that cutovers have removed. A read of a bad block waits while one of them may return
-// ("Bad blocks" in docs/replication.md).
+// ("Bad blocks" in docs/internals/replication.md).
 
 // Stands for the nodes that an unaccepted rebuild may lack. It never answers a member.
 inline constexpr NodeId kUnknownNodeId{};

@@ -11,8 +11,8 @@
 namespace bulkhead {
 
 // Lets restarted replicas serve although their peer stays down, after the zone's witness timeout or
-// on an operator's call ("The witness timeout" in docs/replication.md). A release first collects
-// the watermarks of the pairs' copies from all running nodes.
+// on an operator's call ("The witness timeout" in docs/internals/replication.md). A release first
+// collects the watermarks of the pairs' copies from all running nodes.
 class WitnessReleaser {
  public:
   WitnessReleaser(Runtime& runtime, LeaderElection& election, ZoneState& zone, NodeService& nodes);

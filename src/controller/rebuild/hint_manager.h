@@ -10,7 +10,7 @@ namespace bulkhead {
 
 // Has two servers store a volume's record, so that a change outlives the loss of etcd together with
 // one server. Those are the members of its first pair. While one of them is away, another node
-// stores the config as a *hint* and reports it to a rebuild. See docs/etcd-recovery.md.
+// stores the config as a *hint* and reports it to a rebuild. See docs/operating/etcd-recovery.md.
 class HintManager {
  public:
   using Completion = std::function<void(const Status&)>;

@@ -7,7 +7,7 @@
 #include "controller/state/zone_state.h"
 #include "protocol/admin.pb.h"
 
-// What a schedule has to do next, from the volumes' records alone. See docs/schedules.md.
+// What a schedule has to do next, from the volumes' records alone. See docs/using/schedules.md.
 namespace bulkhead {
 
 using ScheduleName = std::pair<std::string, std::string>;  // The tenant, and the name.

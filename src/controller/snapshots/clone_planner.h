@@ -11,7 +11,7 @@
 namespace bulkhead {
 
 // Places clones on the nodes that hold their origin, and has further nodes fetch it as the clones
-// multiply ("Clones" in docs/snapshot-protocol.md). It has no durable state.
+// multiply ("Clones" in docs/internals/snapshot-protocol.md). It has no durable state.
 class ClonePlanner {
  public:
   ClonePlanner(Runtime& runtime, const ZoneState& zone, NodeService& nodes, SpacePlanner& space)

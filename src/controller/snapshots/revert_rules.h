@@ -3,7 +3,7 @@
 #include "controller/state/zone_state.h"
 #include "protocol/admin.pb.h"
 
-// The steps of a revert in a volume's record. See "Reverts" in docs/snapshot-protocol.md.
+// The steps of a revert in a volume's record. See "Reverts" in docs/internals/snapshot-protocol.md.
 namespace bulkhead {
 
 // What the members have reported of one attempt, in one pair or in all pairs of a volume.

@@ -7,7 +7,8 @@
 
 // Snapshots and reverts as a two-phase commit over a list of pairs: each pair records what its
 // members report, and the volumes' records then decide. One volume, the segments of a volume and a
-// group of volumes differ only in the list. See "Several pairs" in docs/snapshot-protocol.md.
+// group of volumes differ only in the list. See "Several pairs" in
+// docs/internals/snapshot-protocol.md.
 namespace bulkhead {
 
 // Gives the pending snapshot of each volume a new id, to be cut by the client if there is one and

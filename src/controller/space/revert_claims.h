@@ -10,7 +10,7 @@ namespace bulkhead {
 
 // Keeps other requests from the space that a revert purges for. Members allocate a revert's space
 // only when they apply it, so the requests take turns instead. Each claim expires, so that a revert
-// whose member has failed delays no other for long. See docs/undelete.md.
+// whose member has failed delays no other for long. See docs/using/undelete.md.
 class RevertClaims {
  public:
   RevertClaims(Runtime& runtime, const ZoneState& zone) : runtime_(runtime), zone_(zone) {}

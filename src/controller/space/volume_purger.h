@@ -11,7 +11,8 @@
 namespace bulkhead {
 
 // Commits the tombstones of soft-deleted volumes: after kUndeletePeriod, or when their space is
-// needed. Until then, servers and placement take them for detached volumes. See docs/undelete.md.
+// needed. Until then, servers and placement take them for detached volumes. See
+// docs/using/undelete.md.
 class VolumePurger {
  public:
   static constexpr Duration kSpaceSettlingTime = 3 * kReportInterval;

@@ -10,7 +10,8 @@
 #include "protocol/admin.pb.h"
 
 // What a tenant's records may cost the zone, which its quota of volumes and bytes does not bound.
-// A token without a quota has no such limit. See "Limits of a tenant" in docs/controller.md.
+// A token without a quota has no such limit. See "Limits of a tenant" in
+// docs/internals/controller.md.
 namespace bulkhead {
 
 bool has_quota(const pb::Quota& quota);

@@ -8,7 +8,8 @@
 
 namespace bulkhead {
 
-// What the steps of a live migration do to an attached volume's record (docs/live-migration.md).
+// What the steps of a live migration do to an attached volume's record
+// (docs/using/live-migration.md).
 
 bool is_migration_peer(const pb::VolumeRecord& record, const pb::AttachVolume& attach);
 bool is_migration_peer(const pb::VolumeRecord& record, const pb::DetachVolume& detach);

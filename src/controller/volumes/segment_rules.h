@@ -6,7 +6,7 @@
 #include "protocol/segment_layout.h"
 
 // How the records of a volume's pairs relate. The `volume` record is that of segment 0, and the
-// only commit point of calls: the other segments' records follow it. See docs/segments.md.
+// only commit point of calls: the other segments' records follow it. See docs/using/segments.md.
 namespace bulkhead {
 
 // Whether `segment` reflects the last change of `volume`.

@@ -1,7 +1,7 @@
 #pragma once
 
-// The label in the first MiB of a server's file or device; see docs/disks.md. These functions
-// block.
+// The label in the first MiB of a server's file or device; see docs/operating/disks.md. These
+// functions block.
 
 #include <array>
 #include <cstdint>

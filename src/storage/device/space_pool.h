@@ -12,9 +12,10 @@
 
 namespace bulkhead {
 
-// The data area that the shards of one disk share ("The space pool" in docs/disks.md). Each shard
-// holds a *quota* of rows, and owns that many extents plus its part of the spare ones. Quotas are
-// not stored: after a restart, each shard claims what its recovered state needs. Thread-safe.
+// The data area that the shards of one disk share ("The space pool" in docs/operating/disks.md).
+// Each shard holds a *quota* of rows, and owns that many extents plus its part of the spare ones.
+// Quotas are not stored: after a restart, each shard claims what its recovered state needs.
+// Thread-safe.
 class SpacePool {
  public:
   // In rows.

@@ -12,7 +12,7 @@
 namespace bulkhead::storage {
 
 // Returns the space of free extents to the disk at a bounded rate, and lets a store on a full file
-// system make progress ("Returning space" in docs/disk-format.md).
+// system make progress ("Returning space" in docs/internals/disk-format.md).
 class Discarder {
  public:
   // `resume_work` runs whenever delays_checkpoints() ends, and periodically on a full disk.

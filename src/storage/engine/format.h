@@ -1,6 +1,6 @@
 #pragma once
 
-// The fixed-size structures of docs/disk-format.md.
+// The fixed-size structures of docs/internals/disk-format.md.
 
 #include <array>
 #include <cstdint>

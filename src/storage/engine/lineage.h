@@ -89,9 +89,9 @@ struct BlockUpdate {
   }
 };
 
-// The rows of one replica's head and snapshots ("Snapshots and clones" in docs/disk-format.md). It
-// outlives the replica while it has rows or clones. Every change is a function of the durable state
-// and a log record, so replay frees the same extents.
+// The rows of one replica's head and snapshots ("Snapshots and clones" in
+// docs/internals/disk-format.md). It outlives the replica while it has rows or clones. Every change
+// is a function of the durable state and a log record, so replay frees the same extents.
 class Lineage {
  public:
   struct RowKey {

@@ -29,7 +29,7 @@ constexpr LogPosition get_next_position(const LogPosition& position, std::uint64
 
 // The checksum of each sector of the log. A batch begins with a sector table, which lists the
 // checksums of the sectors that it overwrites. One of them that is still on the disk proves that
-// the batch was never complete ("Recovery" in docs/disk-format.md).
+// the batch was never complete ("Recovery" in docs/internals/disk-format.md).
 class LogSectors {
  public:
   // The size of a batch with its sector table. `records_size` does not include that table.

@@ -80,7 +80,7 @@ struct SummaryLocation {
 };
 
 // The index of what checkpoints have written to summaries and sorted runs instead of the table
-// pages, the checksum pages and the rows' extents ("The overlay" in docs/disk-format.md).
+// pages, the checksum pages and the rows' extents ("The overlay" in docs/internals/disk-format.md).
 //
 // An extent that a checkpoint stops using is retired. It is released once that checkpoint is
 // durable and the reads that began earlier have finished.

@@ -1,4 +1,5 @@
-// What a lone member may answer after a writer has gone ("Writers" in docs/replication.md).
+// What a lone member may answer after a writer has gone ("Writers" in
+// docs/internals/replication.md).
 
 #include <gtest/gtest.h>
 

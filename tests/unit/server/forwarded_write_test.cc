@@ -1,4 +1,5 @@
-// Writes that reach the mirror before the primary's log ("Writes" in docs/replication.md).
+// Writes that reach the mirror before the primary's log ("Writes" in
+// docs/internals/replication.md).
 
 #include <gtest/gtest.h>
 

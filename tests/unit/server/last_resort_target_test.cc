@@ -1,5 +1,5 @@
 // Re-mirrors onto a kept copy or a stale member ("Retained images" in
-// docs/former-members.md).
+// docs/operating/former-members.md).
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-// Two live clients of one attachment ("One writer" in docs/replication.md).
+// Two live clients of one attachment ("One writer" in docs/internals/replication.md).
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // A bad block of which the removed member holds a write that was never acknowledged ("Bad blocks"
-// in docs/replication.md).
+// in docs/internals/replication.md).
 
 #include <gtest/gtest.h>
 
