@@ -48,3 +48,7 @@ Single runs of the development build, four servers in memory, at a load average 
 | The leader's processor with three idle schedules over 5,000 volumes; without | 5.8%; 1% |
 
 That scan would have taken about a quarter of a core in a full zone, so the pause between passes is now four times a pass's length. That change was not timed.
+
+## Lateness after a change of leader
+
+After a change of the controller's leader, the age of a schedule's backups counts from its newest snapshot.
