@@ -1,6 +1,7 @@
 #include "controller/nodes/config_manager.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/check.h"
 #include "common/injected_bug.h"
@@ -38,6 +39,16 @@ ConfigManager::ConfigManager(Runtime& runtime, ZoneState& zone, NodeService& nod
       failover_timer_(runtime) {}
 
 void ConfigManager::run_when_idle(VolumeId id, Callback callback) {
+  // `callback` may act on a member's acknowledgement, which must not overtake that member's earlier
+  // proposal: a cutover adds a member that the acknowledgement does not cover.
+  const auto is_for_volume = [id](const auto& entry) { return entry.second.volume_id() == id; };
+  while (true) {
+    const auto found = std::ranges::find_if(received_proposals_, is_for_volume);
+    if (found == received_proposals_.end()) break;
+    const auto [sender_id, proposal] = std::move(*found);
+    received_proposals_.erase(found);
+    handle_proposal(sender_id, proposal);
+  }
   const auto iterator = changes_.find(id);
   if (iterator == changes_.end()) return callback();
   iterator->second.waiters.push_back(std::move(callback));
@@ -205,9 +216,8 @@ void ConfigManager::handle_received_proposals() {
   for (const auto& [sender_id, proposal] : received_proposals_)
     changes_.prefetch(ids.emplace_back(proposal.volume_id()));
   zone_.volumes.prefetch_records(ids);
-  for (const auto& [sender_id, proposal] : received_proposals_)
+  for (const auto& [sender_id, proposal] : std::exchange(received_proposals_, {}))
     handle_proposal(sender_id, proposal);
-  received_proposals_.clear();
 }
 
 void ConfigManager::handle_proposal(NodeId sender_id, const pb::Proposal& proposal) {

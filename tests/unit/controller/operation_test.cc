@@ -136,6 +136,26 @@ TEST_F(OperationTest, ResizeWaitsForTheMemberThatACutoverAdds) {
   EXPECT_EQ(get_reserved_size(get_volume("v").config()), 4096);
 }
 
+// The leader receives the proposal and the later acknowledgement in one turn of its event loop.
+TEST_F(OperationTest, ConfirmationOfAResizeDoesNotOvertakeAnEarlierCutoverProposal) {
+  get_node(NodeId(3)).undersized_ids.insert(id_);
+  primary_.flush_time = 50ms;
+  const PendingReply reply = start_call(kResize);
+  wait_until([&] { return get_reserved_size(primary_.configs.at(id_)) == 8192; });
+  world_.run_for(20ms);
+  sim::Process& leader = get_leader().process;
+  leader.pause();
+  primary_.propose(pb::Proposal::CUTOVER, id_, Epoch(1), NodeId(3));
+  world_.run_for(50ms);
+  primary_.send_heartbeat();
+  world_.run_for(10ms);
+  leader.resume();
+  EXPECT_EQ(wait_for_reply(reply).status().code(), StatusCode::kResourceExhausted);
+  const pb::VolumeConfig config = get_volume("v").config();
+  EXPECT_EQ(config.mirror().node_id(), 3);
+  EXPECT_EQ(config.size_bytes(), 4096);
+}
+
 TEST_F(OperationTest, OperationsFinishAlthoughEachFlushOutlastsALease) {
   primary_.flush_time = 4s;
   mirror_.flush_time = 10s;
