@@ -37,3 +37,8 @@ A chunk with a bad block is sent whole, with its zeros. All of it needs feature 
 
 **Tests.** `LastResortTargetTest` and `test_kept_copy_targets.py`. The model `history` has the setting aside, with the control
 `OVERWRITE_LAST_RESORT`. No model has bad blocks, which only the tests and the simulator cover.
+
+**The simulator met the remaining wait** in a `tiny` zone of three servers, as `stuck_tenant`. One member was lost for good, and a promotion of the other had made two former members on the third server kept copies.
+The first re-mirror's image took 2.25 of that server's 8 MiB, and left 1 MiB where the second needed 2. No rule can end that wait without deleting a kept copy.
+A sweep with promotions and lost servers then found a variant, with the reason `no_space`, in which the images of two other volumes had filled the only target.
+The simulated operator added servers only in the scales that are full by design. It now also does so in these states, which it reads from the disks, so that a wrong reason from placement still fails the run.

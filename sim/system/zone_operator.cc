@@ -12,6 +12,45 @@ namespace {
 
 using namespace std::chrono_literals;
 
+bool needs_discard(const Replica& replica) {
+  return replica.decide_release() >= Disposal::kKeepLaterWrites;
+}
+
+// Whether the shard keeps copies that only an operator may discard, and lacks the space to become a
+// member of the pair. Its own former member of that pair would become an image.
+bool is_filled_by_kept_copies(const Shard& shard, const pb::VolumeRecord& record) {
+  ReplicaTable& replicas = shard.get_node()->get_replicas();
+  const Store& store = *shard.get_store();
+  const PairId id(record.volume_id());
+  if (const Replica* copy = replicas.find_replica(id); copy != nullptr && needs_discard(*copy)) {
+    return store.get_free_bytes() <
+           get_provisioned_size(copy->get_stored().size, /*is_reserved=*/false) +
+               store.get_stored_bytes(id);
+  }
+  if (store.get_free_bytes() >= record.size_bytes()) return false;
+  return std::ranges::any_of(replicas.get_replicas(),
+                             [](const auto& entry) { return needs_discard(entry.second); }) ||
+         std::ranges::any_of(replicas.get_images().get_images(), [](const auto& entry) {
+           return std::ranges::any_of(entry.second, needs_discard);
+         });
+}
+
+// The README's known issue: kept copies leave no space for the re-mirror on any possible target.
+bool is_blocked_by_kept_copies(const Zone& zone, const pb::VolumeRecord& record,
+                               const ServerHost& lost_server) {
+  if (record.is_deleted()) return false;
+  const auto [primary, mirror] = zone.get_members(record);
+  if (primary != &lost_server && mirror != &lost_server) return false;
+  const std::string& source_rack = (primary == &lost_server ? mirror : primary)->get_options().rack;
+  const auto is_filled = [&](const Shard* shard) {
+    return is_filled_by_kept_copies(*shard, record);
+  };
+  return std::ranges::all_of(zone.get_servers(), [&](const auto& server) {
+    return server.get() == &lost_server || server->get_options().rack == source_rack ||
+           std::ranges::all_of(server->list_shards(), is_filled);
+  });
+}
+
 }  // namespace
 
 ZoneOperator::ZoneOperator(Workload& workload, DiskDamager& damager)
@@ -99,6 +138,7 @@ void ZoneOperator::begin_cleanup() {
     remove_lost_victim();
   }
   if (is_victim_lost_) world_.schedule(10s, [this] { remove_awaited_victim(); });
+  if (is_victim_lost_) world_.schedule(2min, [this] { add_capacity_for_kept_copies(); });
   if (was_restored) world_.schedule(30s, [this] { repeat_lost_promotions(); });
   if (was_restored && damager_.get_victim().is_damaged())
     world_.schedule(2min, [this] { promote_unwritten_volumes(); });
@@ -120,7 +160,7 @@ std::size_t ZoneOperator::discard_kept_copies() {
     for (const Shard* shard : server->list_shards()) {
       ReplicaTable& replicas = shard->get_node()->get_replicas();
       const auto discard_if_kept = [&](const Replica& replica) {
-        if (replica.decide_release() < Disposal::kKeepLaterWrites) return;
+        if (!needs_discard(replica)) return;
         discard_copy(*server, replica);
         ++copy_count;
       };
@@ -223,6 +263,15 @@ void ZoneOperator::remove_lost_victim() {
   world_.schedule(10s, [this] {
     if (zone_.is_rebuilding()) remove_lost_victim();
   });
+}
+
+// It uses the disks' state and not placement's reason, so that a wrong `kept_copy` is a failure.
+void ZoneOperator::add_capacity_for_kept_copies() {
+  for (const auto& [id, history] : zone_.get_volumes()) {
+    if (!is_blocked_by_kept_copies(zone_, history.back(), damager_.get_victim())) continue;
+    spdlog::debug("ADD CAPACITY for volume {}, whose targets keep copies", id);
+    return add_capacity();
+  }
 }
 
 // Only for a zone that is too small for its volumes. Enough for both replicas of each.
