@@ -57,3 +57,19 @@ One of the next 4,000 seeds showed a volume that was copied from one slow server
 
 They fix the cases that I traced, and little of the rest. At up to 800 ms, 10 of 114 runs still waited after two minutes before, 11 of 193 after the first change, and 10 of 200 after all three. At up to 400 ms, none of 400 does.
 In those that I looked at, one flush of the target's store took 12 to 25 s, or a copy of 1 MiB hardly advanced, while guests kept that disk busy. I guessed that the simulated servers' small logs were the cause. [The copy's window was](unused-grants.md) one.
+
+## A slow mirror was replaced by another
+
+Two mixed seeds still ended in `gray_stall` at up to 400 ms. In both, a segment's mirror moved back and forth between the two shards of one slow server, every 12 to 40 s.
+A busy disk of 380 ms takes 2 to 4 s for a flush. A primary counted its pair as degraded after 3 s without an answer from a mirror that was slow or hung, and a re-mirror accepts a slow target.
+Each copy added load, and each new pair had to sync, store its writer and get credits before its first write. Counting each of those answers as progress was not enough, because a single flush can exceed 3 s.
+
+The notice on the replication port now means hung, like the one on the recovery port. A slow mirror loses its volumes only by moves, which take healthy targets.
+In 120 seeds of `pools` with kills, each with a gray failure in which every disk takes 350 to 400 ms, 4 stalled before and none after. Cutovers fell from 1,696 to 1,553.
+
+I did not build two alternatives. Placement could refuse a slow target for a slow member, but a report does not say whether the pair still works. A timeout that doubles for each pair would repeat the rule for hung disks.
+
+**Cost.** If too many servers are slow for placement to move their volumes, a mirror that takes over 3 s for each flush keeps them although a healthy target exists, as one that takes 2.9 s already did.
+A disk that hangs just after waits of over 1.5 s degrades its pairs after twice the longest of them, and not after 3 s.
+
+**Test.** `SlowMirrorDegradesItsPairOnlyOnceItHangs`.

@@ -127,7 +127,9 @@ void PairManager::announce_sync_flushes() {
 
 void PairManager::report_disk_health(NodeHealth health) {
   is_disk_hung_ = !is_operational(health);
-  if (health == NodeHealth::kHealthy || runtime_.get_time() < next_disk_notice_at_) return;
+  // A primary replaces a mirror on this notice, and accepts a slow target. A notice for a slow disk
+  // would repeat that without end if all disks are slow.
+  if (!is_disk_hung_ || runtime_.get_time() < next_disk_notice_at_) return;
   next_disk_notice_at_ = runtime_.get_time() + kRefreshInterval;
   pb::PeerMessage message;
   message.set_is_disk_slow(true);

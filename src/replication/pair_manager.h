@@ -33,7 +33,7 @@ class PairManager {
   void handle_inbound_closed(NodeId node_id);
   // Call when the lease is regained: what an unpaired replica may do depends on it.
   void refresh_unpaired_replicas();
-  // Call a few times a second. The peers are told of a slow disk.
+  // Call a few times a second. The peers are told of a hung disk.
   void report_disk_health(NodeHealth health);
   // Ends every pairing and begins none, for as long as the process runs.
   void mark_disk_volatile();

@@ -185,6 +185,21 @@ TEST_F(SlowDiskTest, DiskWhoseOperationsAllTakeSecondsIsSlowUntilItHangs) {
   EXPECT_TRUE(world.run_until([&] { return get_health() == NodeHealth::kHung; }, 10s));
 }
 
+// A re-mirror accepts a slow target, so it would repeat without end if all disks are slow.
+TEST_F(SlowDiskTest, SlowMirrorDegradesItsPairOnlyOnceItHangs) {
+  set_flush_time(1, 4s);
+  ASSERT_TRUE(write_value(volume_, kBlock, 'b'));
+  for (int round = 0; round < 10; ++round) start_write(volume_, kBlock, 'c');
+  world.run_for(6s);
+  ASSERT_EQ(decode_health(servers[1].report), NodeHealth::kSlow);
+  for (int round = 0; round < 15; ++round) {
+    start_write(volume_, kBlock, 'd');
+    ASSERT_FALSE(world.run_until([&] { return is_reported_degraded(0); }, 1s));
+  }
+  servers[1].medium->get_options().is_hung = true;
+  EXPECT_TRUE(world.run_until([&] { return is_reported_degraded(0); }, 10s));
+}
+
 TEST_F(SlowDiskTest, NodeThatCannotStoreACounterFloorDoesNotRegisterAgain) {
   servers[3].medium->get_options().is_hung = true;
   pb::ControllerToNode message;
