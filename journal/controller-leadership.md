@@ -61,3 +61,22 @@ Three alternating runs on a heavily loaded machine, with 400 sequential `GET`s o
 | Longest read of a degraded volume after etcd's leader is killed | 0.12, 0.14, 2.54 s | 2.59, 0.59, 0.52 s |
 
 The second row varies more between runs than between the methods. The two programs differ in more than this change.
+
+## Details and rare cases
+
+- A leader whose timers, frames or TLS handshakes are 200 ms late or more publishes four times that lag for the next 10 s, and the standby
+  adds it to the 1.6 s, up to a total of 8 s. A leader that is short of processor time thus keeps its term. It is replaced once its delays
+  beyond the 1.6 s add up to 6.4 s, and that sum starts again after 10 s without one, and with each term.
+- The leader publishes how many nodes it has heard in the last 4 s, and the standby takes over if more than twice as many have kept asking
+  it for 2 s. A zone whose servers are all down therefore keeps its leader, and so does one whose leader has a backlog.
+- Every batch of leases, and every reply that wrote nothing, follows such a transaction too, because a paused etcd member can answer a read
+  from its old state. It deletes an absent key, so it passes through etcd's log but adds no revision. Concurrent checks share one.
+- A leader discards any read from before the revision of its election.
+- A registration with a lower disk mark than the node has reported is refused while the node's session has been heard within 1 s, because it
+  may come from a connection that the node has abandoned.
+- A node sends its first heartbeat after a flush. Until then it sends empty queries, which count as signs of life, unless its disk is hung.
+- Once most nodes have registered after a takeover, that ends 1 s after the last registration.
+- While the leader handles frames 1 s late or more, or TLS handshakes wait 200 ms for it, and for the same grace period afterwards, it
+  judges only the nodes that have a session or whose process has exited. Any other may be waiting in the backlog. The leader repeats each
+  node's last lease once a second meanwhile, so that the node keeps its connection. A node leaves a controller that is silent for 2 s. If
+  that controller answers handshakes and has timed out before, the node waits 10 s.

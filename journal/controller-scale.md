@@ -158,3 +158,10 @@ limit of their own; one of 24 small runs had that.
 - Every report repeats all of its server's degraded replicas, 5.6 million entries a second in a
   `link-cut` of 6,000 servers. Sending only the changes would save about a quarter of the scheduler's
   time, and the parsing, which the model does not count.
+
+## Details and rare cases
+
+- While 1,024 reconfigurations are uncommitted, failovers wait and cutovers go first. A cutover from the mirror also makes it the primary,
+  so after the loss of a failure domain most volumes need one commit instead of two.
+- The leader handles each thread's frames for at most 20 ms at a time, and publishes at most 2,048 committed changes, so that it renews its
+  term during a storm.

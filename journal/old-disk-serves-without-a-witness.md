@@ -72,8 +72,6 @@ the removal of a server that is lost for good if a peer waits for it.
   writer number.
 - An unproven mirror becomes the primary if the primary is down or unusable, so that its writer can verify it. An unproven primary yields
   its role to a proven mirror.
-
 - A replica is proven if it is created for a volume that was never attached or is newer than the node's first registration.
 - A replica is suspect if the disk's mark (incarnation, log position) is lower than one that the controller has seen; a client or the peer knows of an
-  acknowledged write that it lacks, or a copy of a committed one; or a member has to create its replica after a cutover or a rebuild of etcd
-  |
+  acknowledged write that it lacks, or a copy of a committed one; or a member has to create its replica after a cutover or a rebuild of etcd.

@@ -25,3 +25,11 @@ about once a minute, and gets a snapshot less often. A label that only later seg
 **Tests.** `RecordWriteLimiterTest`, `RecordQuotaTest.MigrationsOfAThrottledTenantEndAndTheirHandoversAreCharged`,
 `RecordQuotaTest.TenantThatWritesTooMuchToEtcdIsRefusedAloneAndMayStillRelease`, and
 `SegmentsTest.OnlyTheFirstSegmentHasTheLabelsAndARebuildKeepsThem`.
+
+## Details and rare cases
+
+- All tenants together may write 4 MiB/s after a burst of 512 MiB, which comes to 2.8 GiB in the ten minutes for which etcd may keep a
+  revision. They share that rate equally. A tenant's burst is at most what the others have left, and at least 64 KiB, so those that write
+  most are refused first.
+- The controller runs calls for 10 ms at a time and then attends to its leases. Calls that have to wait are taken from the tenants in turn.
+  Placement limits the cost of each tenant's status requests, such as `volume explain`, apart from the operator's.

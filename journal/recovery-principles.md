@@ -55,3 +55,27 @@ bandwidth that counted as busy. Options:
 
 The disk's detector had the same fault, which a unit test shows. It now subtracts the work done
 during a wait.
+
+## Details and rare cases
+
+- A full zone refuses at once, or within a second just after a delete, whose space may not have been reported yet. A request that fails
+  releases its reservations, and the first segment of a volume is placed only if the zone has room for all.
+- Once a server has been low on space for snapshots, it fills no disk beyond 95% for that. When no server has space for a volume but the
+  zone has, other volumes move away from one server in that volume's class, if they fit elsewhere. Those that fit into a server's average
+  free space are preferred. The last 2% of the zone's space, and what waiting writers need, is for the first two classes.
+- Three minutes of waiting halve a volume's apparent size, and each queued volume of the same tenant and a similar size adds 1%. A source
+  with a quarter of the longest queue doubles it. The target is the server that lacks the least: one with a standby, an interrupted copy or
+  a former member's copy. A degraded volume's copy changes to a server that returns and lacks less than half of what remains.
+- It is impaired while it is silent or most of its links have failed, and flapping if that recurs within two minutes. The member with fewer
+  failed links is the source, and healthy servers are preferred as targets. A copy from or to an impaired server is a probe: a source runs
+  one at a time, at a negligible rate, until the target answers.
+- A disk is slow when operations wait over 100 ms longer than the work that it completes meanwhile would take at 200 operations or 20 MB a
+  second. The bytes of its outstanding writes count as such work, because writes that share a flush complete together. A server is also slow
+  when two peers report long waits. One slow link suffices if the server's round trip to placement is 50 ms longer than that of the other
+  end. Load explains such waits if the server mirrors 4 MiB/s for each of those peers or 20% of its bandwidth, or has 4 MiB queued for its
+  disk.
+- What remains periodic is spaced in proportion to its cost. Standbys are planned in slices of about 20,000, which take turns and have equal
+  parts of the bandwidth. Waiting writers are planned at once, and get the bandwidth that a slice holds at its next turn.
+- The evacuation of a slow server does not fill a disk that far, but creates, drains and re-mirrors can.
+- None starts in the space of the members' credits.
+- If the bandwidth for standbys is short, each busy one first gets the rate of its volume's writes, and only then a reserve for bursts.

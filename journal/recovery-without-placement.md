@@ -47,3 +47,9 @@ It now uses the samples around the fault. The run was not repeated, so this caus
 
 The counter itself includes those copies. On a local cluster it had 29 MiB of a copy of 32 MiB; the rest was the controller's unsaved
 last second. Having servers repeat their earlier counters to the next placement leader was tried and removed, because it counted that copy twice.
+
+## Details and rare cases
+
+- The controller also replaces a placement leader that runs but has heard no server for 6 s, while servers do reach the controller. It
+  replaces one that fewer than half of them reach after about 20 s, unless that leader lags. They keep probing placement, which takes over
+  again once half of them have reached it for 2 s.

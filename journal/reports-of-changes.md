@@ -91,3 +91,9 @@ the zone may have no room left, because the controller has granted the waiting w
 
 A controller had grown from 29 to 116 MiB over three API storms. Three storms that each created and deleted 3,000 volumes added 3.9, 3.1 and 3.6 MB, and left 9,069 records in etcd.
 That is 1.2 kB for each deleted volume, about what a live record takes. A deleted volume's record stays for an hour or more, so the growth matches 75,000 deletions and need be no leak. No run was long enough to see it end.
+
+## Details and rare cases
+
+- Above 250,000 entries in a zone, the interval grows so that placement receives at most 50,000 such updates a second.
+- While placement is more than 0.4 s behind, a server sends only its two periodic reports a second. A server leaves a leader that is silent
+  for 2 s, so a leader with a backlog repeats its last answers.

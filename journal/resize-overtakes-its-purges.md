@@ -19,3 +19,7 @@ A fixed 3 s left the same loss for a shard that needs more than about 2 s, as a 
 **Cost.** While a shard of the disk is paused, a refused resize stays pending. It can be cancelled. Every real refusal on such a disk takes 1.5 s.
 
 **Test.** `OperationTest.ResizeWaitsUntilAnotherShardOfTheDiskHasAppliedItsPurges`.
+
+## Details and rare cases
+
+- A member's refusal is final only 3 s after the zone's last earlier purge, and 1.5 s after all shards of its disk have stored theirs.

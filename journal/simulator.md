@@ -232,3 +232,23 @@ whole rate while acknowledgements are late.
 
 Pieces are no longer covered once their stream has been closed for a second, or their grant has been
 taken back. That leaves about a fifth of a second of the node's former rate for each stalled stream.
+
+## Details and rare cases
+
+- In a fifth of the runs with small volumes and undamaged disks, a gray failure follows the recovery: some or all disks become slow, and one
+  server then hangs or dies. These faults last until every guest has made progress. If such a run has a standby, one member may then return
+  with an image that only the standby can show to be old, under a witness timeout.
+- Frames are not duplicated, because TCP and TLS deliver each at most once. Servers see duplicates as in production, when a sender repeats a
+  request after a reset or a timeout.
+- etcd is not lost during a duplicated call, which relies on its idempotency key, or with a backup from before a rollback. The operator
+  deletes a volume whose create had not returned. A tenant attaches again if a rebuild that lacks one member's replica, while the other has
+  restarted, has ended its attachment. The simulator writes the backup's keys itself; the `backup` and `restore` commands are tested on real
+  processes.
+- After a `frozen_clock`, the budget leaves out that one server for the rest of a grant, as the guarantees do. `two_primaries` ignores a
+  lease from before that server's clock stood still, on which the server does not rely.
+- After a loss of etcd, it promotes a suspect member of a volume without any acknowledged write whose other member is the victim, which is a
+  known issue. It adds servers only in the `overcommitted` and `thin_provisioned` scales and those whose largest volume exceeds a server. In
+  `aged_pools`, it replaces a lost server by one of the same size, and adds no other.
+- Once the zone has recovered and passed its checks, the operator discards those copies. They must then go, and the volumes are read again.
+  Finally, in runs with neither clones nor full servers, both members lose a block that a standby or a cached copy has, and a read must
+  return it unless that copy is evicted first.

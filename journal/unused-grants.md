@@ -44,3 +44,9 @@ The 82% are the first seconds, in which the share falls. After them no copy wait
 
 With hardware as fast as configured, the mean stays at 13.5 s, and long queues first lowers the maximum from 28 s to 25 or 26 s. In `mass-loss` with 120 servers and realistic sizes, the mean rose from 61.1 to 63.1 s, and
 the median and the share over 30 s did not change: once space has run out, the share falls although the hardware is not the limit. None of this has run on separate machines yet.
+
+## Details and rare cases
+
+- A copy that uses less than its grant, because a disk or a link is slower, reports the rate that it can use. It keeps its part of both
+  links, and other servers' copies get the rest of the budget. While the whole budget is granted and the zone sends less, placement also
+  spreads it over more servers, at down to an eighth of each one's cap.
