@@ -72,3 +72,25 @@ members, without payloads, and the rest is the mirror's.
 No write waited for a request. An acknowledgement is 6 bytes longer. Processor time was not measured.
 
 On nine real servers that are 90% provisioned and half written, the loss of a third now blocks none of the 65 volumes (`test_credits.py`).
+
+## Details and rare cases
+
+[The manual](../docs/operating/space.md) has the usual cases.
+
+**Debits.** The primary debits the mirror for each chunk that a write touches, unless it knows that the mirror has a row there. The members' rows can differ, for example after a trim and a re-mirror.
+It debits itself for the rows that it lacks. Each acknowledgement states the credit that is left, which refunds what a write did not need.
+When a write waits for credit, the mirror also says which chunks of that GiB have a row. Until it has, the primary asks only for the rows that it lacks itself.
+The primary remembers a row until the pairing ends or the volume is reverted.
+
+**Size.** A credit doubles while requests are less than 100 ms apart. Only a paired primary shrinks it, behind its earlier writes, so it outlives pairings and restarts.
+A credit that no write needs yet takes no standby's space. The target of a move reserves its size until it has paired.
+
+**Trims.** A catch-up sends a trim as zeros, and not as its range's current content. A trimmed chunk keeps its row, which records the trim for later copies.
+When a disk is low, the primary forgets the member's rows and asks it to free the trimmed ones, one GiB of the volume at a time. That includes the empty rows that snapshots see.
+A row stays only while it hides the data of an older snapshot or of a clone's origin. A standby or a cached copy that lacks such a trim is then copied again in full.
+
+**Overcommitted targets.** A server without a copy exceeds its limit only if none has room for the size, and needs room for a credit too. New volumes elsewhere leave the space that such a disk's members need.
+Moves off the disk start with the volumes whose former member has returned, because they need only a delta. The member that leaves holds its space until the audits of that delta end.
+
+**Pin credits.** The mirror is not debited for chunks that it does not share, and for none if it has no snapshot or image. The primary forgets those chunks at a snapshot, at a revert, and when the mirror begins to fetch a snapshot.
+Pin credit that no write needs yet is at most 1% of a shard. A re-mirror that would leave less than 5% of a disk's provisioned space does not count against pin credits.

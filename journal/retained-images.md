@@ -79,3 +79,25 @@ The exception for a lack of space had skipped the rule that the source's peer mu
 
 A stale member that is rebuilt in place had the same flaw, which a tester suspected and `StaleSnapshotHolderTest` showed: it counted its source as both members. It now retains an image whenever it has snapshots.
 Only forbidding their deletion would have been as safe, but the wait would have had no kept copy to name or to discard.
+
+## Details and rare cases
+
+[The manual](../docs/operating/former-members.md) has the usual cases. One function, `decide_disposal`, permits every deletion.
+
+**Kept copies.**
+
+- A complete copy whose cutover did not commit is kept like a former member, unless a new attempt continues it. A disk that went back to such a copy gives `other_history`.
+- The writer can supply a source's proof after the cutover. A proof does not count for a former member that has logged writes under a higher writer number than the source knew.
+- Without a bad block's checksum, only versions show that a former member's block is the latest one. They cannot if its chunk was written since that member left, or if another copy was promoted.
+  A checksum is missing after damage to both copies of its page, in an error marker that 0.4.0 stored, and in a block from 0.2.0 or 0.3.0 that no scrub has read yet.
+- A standby that is kept for an unavailable volume loses its space to another volume's write only after all other standbys. It has no consistent prefix during the delta that follows the loss of the first member.
+
+**Images.**
+
+- An image has its replica's history, sequence numbers, uncommitted writes, marks and snapshots.
+- The target needs no image if the source has released it and the source's peer cannot need it. A silent peer may need it if the source has uncommitted writes, if the pair has had bad blocks, or if it may lack a snapshot.
+  A stale member with snapshots always needs one, because the source has their only other copy.
+- No image is retained for an error marker if a checksum shows that the block is outdated. One that is retained stays until both members are paired and have no bad block.
+- A former member that waits only for the members' audits is no target of last resort. A re-mirror or a move returns to it with a delta.
+- If only the source's peer may need the data, a wait for space also ends when that peer gets a new disk or is removed by force. That does not hold for a copy with snapshots, because the source alone may not have them intact.
+- A target that holds the last copy of one of the volume's snapshots needs room for both, or else the source fetches the snapshot first.
