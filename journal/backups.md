@@ -55,7 +55,7 @@ rests on P1. The first version kept each pack's checksum in memory, which would 
 
 ## Speed
 
-[The method](../docs/reference/methods/backups.md) has the figures. All were taken at a load of 40 to 90 on 32 cores, and creates
+[The method](runs-backups.md) has the figures. All were taken at a load of 40 to 90 on 32 cores, and creates
 reached 55 to 106% of the slower of disk and store, against a target of 80%. These attempts, three runs each, found no gain
 that was worth a change:
 

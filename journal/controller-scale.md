@@ -1,7 +1,7 @@
 # One controller for 6,000 servers and 1.4 million volumes
 
 Targets: 40,000 failovers in 3 s, and a takeover in 5 s. The current figures are in
-[the results](../docs/reference/results.md).
+[the results](runs-overview.md).
 
 The first two sections date from a shared 32-core machine at load averages of 50 to 300, where a
 saturated controller often got less than half a core, with etcd on tmpfs. The later ones are from

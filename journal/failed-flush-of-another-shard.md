@@ -36,4 +36,4 @@ of about 50 on 32 cores, so the figures are rough.
 **Tests.** `FileDiskTest.FailedWriteOfOneShardFailsTheWritesAndFlushesOfAnother`, and `OverlappingWriteTest` for the order in which the success
 comes first.
 
-On a machine with idle processors, the [same kind of load](../docs/reference/results.md#cost-of-the-safety-fixes) lost no rate, and took a fifth more processor time.
+On a machine with idle processors, the [same kind of load](runs-overview.md#cost-of-the-safety-fixes) lost no rate, and took a fifth more processor time.

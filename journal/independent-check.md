@@ -324,7 +324,7 @@ The fuzz targets ran for 15 minutes on one 8-core machine at 22a7ff3, without a 
 
 ## The check after segments, snapshots, backups and live migration
 
-Another reader who wrote none of the code made this check. [The method](../docs/reference/methods/verification.md#black-box-check) has its totals.
+Another reader who wrote none of the code made this check. [The method](runs-verification.md#black-box-check) has its totals.
 
 The checker had no episode for live migration, clones, backups, promotion or the controller's grants, and none that aimed a
 fault at a call. The simulator never loses etcd while a call is pending. The volumes under load were also rewritten too soon to

@@ -77,7 +77,7 @@ Both use one volume, and the two idle servers were draining their overlays to th
 ### A second series, with 16 KiB writes in runs while checkpoints fall behind
 
 Commit cd7484b against 48ff492 on another idle machine, with the same set. Both were aged for 60 s.
-[The method](../docs/reference/methods/io.md#an-aged-set-of-12-gib) has the command and the conditions.
+[The method](runs-io.md#an-aged-set-of-12-gib) has the command and the conditions.
 
 | Job | v0.1.0 | p99, ms | Overlay | p99, ms |
 |---|---|---|---|---|

@@ -43,7 +43,7 @@ each name a primary, and the pair was listed twice.
 
 Failures in a row distorted the model, because the zone did not settle between them. A segmented 16 TiB volume stalled for up
 to 1,050 s in ten failures in a row, and 136 s in ten independent ones. Each failure now runs in a forked copy of the settled
-zone. [The stall page](../docs/reference/methods/stall.md#region-size) has those figures.
+zone. [The stall page](runs-stall.md#region-size) has those figures.
 
 ## The half-written zone
 

@@ -4,7 +4,7 @@ A write to a degraded volume waits for a whole copy, and copies share a budget. 
 queue and the use of the budget are the write stall. Unless stated, figures are from
 `bulkhead-region`: 600 servers at 10 Gbit/s, 140,000 log-normal volumes (mean 4.8 GB), 92% full, 20%
 written, budget 20%, no standbys, one seed. `sim/region/compare_policies.py NAME` reruns a table.
-They date from the commit "Run small copies side by side". [The results](../docs/reference/methods/scale.md)
+They date from the commit "Run small copies side by side". [The results](runs-scale.md)
 have the model's current figures and its error.
 
 ## Planning from nothing in every pass

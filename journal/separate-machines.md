@@ -2,7 +2,7 @@
 
 One machine shares a clock, a page cache and a network stack. The figures from 60 and from 1,000
 servers are in [their own entry](machine-figures-before-the-relay.md), and the current ones in
-[the method](../docs/reference/methods/machines.md). The deployment worked as documented on the
+[the method](runs-machines.md). The deployment worked as documented on the
 first try, with addresses and with host names; the package and the systemd units were not used.
 
 ## A busy server was taken for a slow one

@@ -31,7 +31,7 @@ chunks, which is a correct superset. Differences between images come from the ro
 
 ## Cost
 
-With 100 snapshots, no job's median was more than 4% below that with none ([figures](../docs/reference/methods/io.md#snapshots)).
+With 100 snapshots, no job's median was more than 4% below that with none ([figures](runs-io.md#snapshots)).
 A sequential read of 1 MiB takes 5.3 requests instead of 1 before aging, and 51 instead of 32 after it. One run on a
 busy machine showed that as 958 MiB/s against 1,641. Nothing copies a chunk's inherited blocks together again.
 

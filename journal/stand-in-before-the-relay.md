@@ -15,7 +15,7 @@ The machine is a KVM guest with 32 AMD EPYC vCPUs, 125 GiB and Linux 7.3. Low-pr
 tests and a small cluster ran beside every run. Disks are files on tmpfs, so a flush costs nothing.
 Volumes store 512 KiB in zone `a` and 64 KiB elsewhere, 8.8 GB in all. The load is 15,000 IOPS on 10,000
 writers unless stated. The machine saturates at 50,000 IOPS, so the peak of 114,000 needs
-[separate machines](../docs/reference/methods/machines.md). Before Linux 6.15,
+[separate machines](runs-machines.md). Before Linux 6.15,
 [idle links reconnect](../docs/internals/recovery.md#reconnection) too, and a heal costs more than shown here.
 
 No run violated a check, except the naive control.

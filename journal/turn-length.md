@@ -22,7 +22,7 @@ wall time, and its cause is not known. 16 TiB was not run. With 4 TiB of empty c
 server was declared down, the neighbors' longest write took 47 ms, and the volume stalled for 1.5 s when its mirror was killed.
 
 A later run with 4 TiB measured processor time too: at most 9.8 ms in a copy, 4.6 in a comparison and 4.4 in a delete, where the wall times were
-11 to 14 ms. [The runs with 16 TiB](../docs/reference/methods/stall.md#a-large-volume) have only wall times. One turn of a serving shard exceeded
+11 to 14 ms. [The runs with 16 TiB](runs-stall.md#a-large-volume) have only wall times. One turn of a serving shard exceeded
 10 ms, with 11.2. A start had turns that doubled from 13 to 151 ms, and then one of 747 ms. By the code, these are the growth of the vector of loaded
 rows and `Lineage::finish_loading`; no profile was taken. They were left, because the shard has not registered yet.
 

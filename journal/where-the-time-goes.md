@@ -85,7 +85,7 @@ and the pool, reverts and reopening rely on the account. Creates, drains and re-
 ### The second run
 
 Once, with the first three changes, 50% written, and two cores for each machine with a load. The standbys were built beside the fill, in about 150 s at a budget of 100%. No server was found slow before the fault, so this run does not show
-what those changes gain. [The method](../docs/reference/methods/machines.md#the-loss-of-a-domain) has the conditions. All servers stopped within 0.03 s.
+what those changes gain. [The method](runs-machines.md#the-loss-of-a-domain) has the conditions. All servers stopped within 0.03 s.
 
 | | One domain |
 |---|---|

@@ -162,7 +162,7 @@ Two 8 GiB cases at once, on tmpfs, helped to exhaust the machine's memory; those
 
 ## Every case against v0.1.0, at 0751183
 
-Cells are the median and range of three alternating runs, by [this method](../docs/reference/methods/stall.md).
+Cells are the median and range of three alternating runs, by [this method](runs-stall.md).
 
 ### One full 64 MiB volume (`single`)
 

@@ -1,4 +1,6 @@
-# Method: versions compared
+# Recorded runs: versions 0.1.0 to 0.3.0 and Ceph compared
+
+This is the full record of runs from before the release of 0.5.0. The manual has the [current results](../docs/reference/results.md).
 
 This page compares version 0.3.0 (commit cdccc1a) with 0.2.0 (48ff492), 0.1.0 (a65c7d6) and Ceph. Each figure is the median (range) of
 three alternating runs on a KVM guest with 32 AMD EPYC vCPUs. All servers share its one disk and connect over loopback.
@@ -24,13 +26,13 @@ with a minimum of two, an image of 4 GiB and its default timeouts. The machine w
 
 Two runs of 0.3.0 on an idle machine gave 0.12 s for 64 MiB, and for 2 GiB 0.03 s with a standby and 2.6 to 3.4 s without.
 At a load average of 64, one of three runs with a standby took 0.86 s. A killed process is the easiest failure for both systems, because its
-sockets close at once. A server that falls silent [stalls writes for about 1 s at least](../../concepts/write-stall.md).
+sockets close at once. A server that falls silent [stalls writes for about 1 s at least](../docs/concepts/write-stall.md).
 
 ## NBD and the client library
 
 The machine was otherwise idle. Eight volumes of 512 MiB fill four servers to 92%, without standbys or wire encryption.
 The volumes are not aged and each job lasts 1 s, which flatters the deep 4 KiB writes of 0.3.0: its overlay starts empty.
-[The aged set](io.md#an-aged-set-of-12-gib) shows the sustained rates.
+[The aged set](runs-io.md#an-aged-set-of-12-gib) shows the sustained rates.
 
 | Job | 0.1.0 | 0.2.0 | 0.3.0 |
 |---|---|---|---|
@@ -116,7 +118,7 @@ The machine was otherwise idle, and there are no standbys.
 | 1 MiB reads of one volume at depth 16, MiB/s | 792 (780-807) | 578 (541-600) |
 
 Encryption slows large reads by 27%. Its cost to writes is within the variation between runs, and the two fast runs of uniform
-writes are unexplained. The plaintext writes and large reads are slower than in [the series beside Ceph](io.md#an-aged-set-of-12-gib),
+writes are unexplained. The plaintext writes and large reads are slower than in [the series beside Ceph](runs-io.md#an-aged-set-of-12-gib),
 which ran on another machine and had no uniform writes before each run. Plan with the lower figures.
 
 ## Copying an aged volume

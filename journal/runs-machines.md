@@ -1,6 +1,8 @@
-# Method: separate machines
+# Recorded runs: separate machines
 
-This page gives the conditions behind the [results](../results.md) on separate machines, and the reasons for their
+This is the full record of runs from before the release of 0.5.0. The manual has the [current results](../docs/reference/results.md).
+
+This page gives the conditions behind the [results](runs-overview.md) on separate machines, and the reasons for their
 misses. **Bold** figures miss their targets. Every figure is from one run, and a stall under 0.1 s counts as 0.
 
 The machines are virtual, with ext4 on a loop device, a 2 ms round trip and an MTU of 60,000. Their network is tunneled
@@ -21,7 +23,7 @@ Each cell is the longest write stall over the whole fault. A server that loses p
 | Power loss on the primary of the 4 GiB volume | 9.7 s | 0.90 s | 79 s |
 | Then a power loss on the member that survived | 83 s | 24 s | **110 s** |
 | A link between two members is cut for 20 s; no volume moves | 0.44 s | 0.63 s | 0.55 s |
-| A reboot by the [runbook](../../operating/operations.md#work-on-one-server), with the server stopped for 15 s | **0.13 s** | **0.102 s** | |
+| A reboot by the [runbook](../docs/operating/operations.md#work-on-one-server), with the server stopped for 15 s | **0.13 s** | **0.102 s** | |
 | A server's packets are delayed by 150 ms | 0.75 s; evacuated in 5.1 s | 0.60 s; evacuated in 4.5 s | |
 | A server loses 30% of its packets | 1.5 s; evacuated in 2.8 s | 2.8 s; evacuated in 32 s | |
 
@@ -113,7 +115,7 @@ and the standby controller, are stopped with SIGSTOP for 40 s, and then killed a
 | Write p99 of all volumes: before the fault; during the rest of the outage | 1.5 times | 73; 87 ms |
 
 No read was wrong, and every block that the load wrote was read back. The replicas were not compared. The check of P3 covered no volume, because all had moved before the first listing.
-The fill failed for 40 volumes, which held only what the load wrote. The [journal](../../../journal/where-the-time-goes.md#with-standbys) has the phases.
+The fill failed for 40 volumes, which held only what the load wrote. The [journal](where-the-time-goes.md#with-standbys) has the phases.
 
 The cost of standbys on separate disks comes from two clusters with the same load, whose machines differ. The figures are the means of the 222 one-core servers.
 
@@ -149,7 +151,7 @@ stall was 2.2 s on the least busy one (70%), and 4.3 to 7.2 s on those that were
 
 ## Repeating a run
 
-Generate the region as in the [deployment](../../operating/deployment.md), and run these steps of
+Generate the region as in the [deployment](../docs/operating/deployment.md), and run these steps of
 `python3 -m scenarios.machines --records DIRECTORY` with `PYTHONPATH=tests`. A machine without the project's packages needs copies of the
 programs, their shared libraries, etcd and the Python modules that the tests import. The machines' provider injects the faults, and their
 clocks must agree within 0.1 s, which is the margin of the check of P3.
@@ -161,7 +163,7 @@ clocks must agree within 0.1 s, which is the margin of the check of P3.
 | `monitor` | One host | Samples the zone's health, its recovery and all volumes' members |
 | `meter` | Servers and load hosts | Counts every packet sent from or to a recovery port, in 50 ms slots |
 | `fill` | Servers | Writes the volumes, whose names must start with `tenant-` |
-| `load` | Load hosts | Runs the [load generator](../../internals/load-generator.md) on the volumes of `--name-prefix` until SIGTERM, and reads back what it wrote. SIGUSR1 makes every writer write at once |
+| `load` | Load hosts | Runs the [load generator](../docs/internals/load-generator.md) on the volumes of `--name-prefix` until SIGTERM, and reads back what it wrote. SIGUSR1 makes every writer write at once |
 | `probe` | Servers | Records when each link returns in a heal |
 | `verify`, `digest` | Servers | After `bulkhead recovery pause`, read every volume in full, and then hash the stopped server's replicas |
 | `usage` | Servers | Samples the machine's processors, network and disk |

@@ -1,8 +1,10 @@
-# Method: snapshots and clones
+# Recorded runs: snapshots and clones
 
-The conditions behind the [results](../results.md) for [snapshots and clones](../../using/snapshots.md). All servers ran on one 32-core AMD EPYC
+This is the full record of runs from before the release of 0.5.0. The manual has the [current results](../docs/reference/results.md).
+
+The conditions behind the [results](runs-overview.md) for [snapshots and clones](../docs/using/snapshots.md). All servers ran on one 32-core AMD EPYC
 machine, with their data on tmpfs, so no figure includes a disk's flush time. Other work kept the machine's load between 45 and 130,
-and the first two benchmarks ran under `nice -n -15`. Each cell is a median with its range. The [engine alone](io.md#snapshots) was
+and the first two benchmarks ran under `nice -n -15`. Each cell is a median with its range. The [engine alone](runs-io.md#snapshots) was
 measured on an idle machine.
 
 ## The delay of a snapshot, and the time to a writable clone
@@ -25,7 +27,7 @@ The machine's load causes most of these latencies. In a run at normal priority, 
 segmented volume, and 63 ms in a control window of the 1 TiB one.
 
 Each clone was timed five times, from its create through the attach until its first write was acknowledged. The library's time is that of
-the three [example programs](../../using/client-library.md), and includes a new snapshot.
+the three [example programs](../docs/using/client-library.md), and includes a new snapshot.
 
 | Volume | API and NBD, ms | Command line and NBD, ms | Library, ms |
 |---|---|---|---|
@@ -68,4 +70,4 @@ with the image. This ran once, and needs about 20 GiB.
 | 31 s | 89 ms (31-3,955) | 18 of 24 | 24 | 18 GiB | 9.0% |
 
 Every server that gets a clone needs the image once. On servers with room for fewer than 48 clones, the clones
-[spread further](../../using/snapshots.md#clones) and the share is higher.
+[spread further](../docs/using/snapshots.md#clones) and the share is higher.

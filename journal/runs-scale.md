@@ -1,6 +1,8 @@
-# Method: scale
+# Recorded runs: scale
 
-The conditions behind the [results](../results.md), the reasons for their misses, and further figures.
+This is the full record of runs from before the release of 0.5.0. The manual has the [current results](../docs/reference/results.md).
+
+The conditions behind the [results](runs-overview.md), the reasons for their misses, and further figures.
 
 A zone of the region has 600 servers and 140,000 volumes. Zones share nothing, so one stands for all
 three. Processor times are from an 8-core AMD EPYC virtual machine.
@@ -35,7 +37,7 @@ The largest ran with `--threads 10 --stages idle,idle,domain_loss,power_blip,lin
 | ... with both leaders lost too | 4.8 | | |
 | From a start of all servers at once until every volume is healthy, s | | | 9.9 |
 
-In a domain's loss, both main threads are about 90% busy, and are [the limit](../../../journal/cutover-rate.md). No surviving server reconnected, and no leader lost its term.
+In a domain's loss, both main threads are about 90% busy, and are [the limit](cutover-rate.md). No surviving server reconnected, and no leader lost its term.
 At 6,000 servers a lease lapsed 4,867 times, which delays the reads of a lone primary.
 
 The link cut at 6,000 servers caused no reconnection, lost term or failover, and placement was saturated throughout. It followed the other stages, so most volumes had no standby.
@@ -43,7 +45,7 @@ When all servers start at once, the roles of a quarter of the volumes swap, beca
 
 A new placement leader takes minutes to continue all standbys of 6,000 servers, and they fall behind meanwhile. That took 44 s with 2,000 servers and 272 s with 6,000 on a busy machine.
 The seeded standbys of the runs above claim to lack nothing, which shortens the setup.
-The [page on segments](segments.md#the-control-plane) has the times of creates, failovers and takeovers, without standbys.
+The [page on segments](runs-segments.md#the-control-plane) has the times of creates, failovers and takeovers, without standbys.
 
 ## Outages on the stand-in
 
@@ -66,11 +68,11 @@ sim/region/compare_policies.py region       # 600 servers, with standbys; 3 minu
 sim/region/compare_policies.py ten-times    # 6,000 servers, without; up to 15 minutes
 ```
 
-[The model](../../internals/recovery.md#the-region-model) runs the production scheduler. Each row is one seed, and no run
+[The model](../docs/internals/recovery.md#the-region-model) runs the production scheduler. Each row is one seed, and no run
 exceeds the budget. Stalls are those of the affected volumes with a writer.
 
 **The model has no relay, and its controller grants no copies.** It shows the load on the scheduler when neither helps. Its stalls in
-`link-flap`, `link-cut` and `placement-outage` are therefore longer than those on [separate machines](machines.md).
+`link-flap`, `link-cut` and `placement-outage` are therefore longer than those on [separate machines](runs-machines.md).
 
 | Scenario | Servers | Stall p50, p99, s | Over 30 s | Volumes moved | Scheduler cores | Other |
 |---|---|---|---|---|---|---|
@@ -96,7 +98,7 @@ of 20 to 60. The model does not slow the scheduler down, so where it needs a cor
 
 The model takes detection (1 s) and rejoin (0.2 s) as constants, and a slow server as reported at once.
 It therefore shows nothing about the stall after a heal, read stalls, unaffected volumes, placement's
-request backlog or racing recoveries. The [scenarios](../../internals/scenarios.md) measure those.
+request backlog or racing recoveries. The [scenarios](../docs/internals/scenarios.md) measure those.
 
 ### The loss of a domain
 
@@ -157,7 +159,7 @@ phases of one seed, and every error has `Retry-After`.
 sim/region/calibrate.py results/*-stand-in/result.json    # mass-loss, link-flap, link-cut, power-blip
 ```
 
-This repeats a [stand-in run of version 0.2.0](../../../journal/stand-in-before-the-relay.md), which had no relay either, in the model, with its sizes, load and fault times. Each cell has the
+This repeats a [stand-in run of version 0.2.0](stand-in-before-the-relay.md), which had no relay either, in the model, with its sizes, load and fault times. Each cell has the
 measured figure of one run, and the error of the model's mean over three seeds. Nothing was fitted.
 
 | | `mass-loss` | `link-flap` | `link-cut` | `power-blip` |

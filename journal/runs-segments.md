@@ -1,6 +1,8 @@
-# Method: segments
+# Recorded runs: segments
 
-The conditions behind the [results](../results.md#segmented-volumes), and the reasons for their misses. Every run had 12 servers
+This is the full record of runs from before the release of 0.5.0. The manual has the [current results](../docs/reference/results.md).
+
+The conditions behind the [results](runs-overview.md#segmented-volumes), and the reasons for their misses. Every run had 12 servers
 with their data on tmpfs, on one 32-core machine that other work kept at the stated load average. A figure is a median, with its range.
 
 ## Stall
@@ -96,4 +98,4 @@ with a load average of 20 to 30, on which the synthetic servers' heartbeats were
 | Takeover of the controller, until all servers are answered | 4.7 and 3.8 s, without a false failover |
 | The same for placement | 7.0 and 9.6 s |
 
-The [page on scale](scale.md#the-control-plane) has a link cut and the loss of a domain at this size, without segments.
+The [page on scale](runs-scale.md#the-control-plane) has a link cut and the loss of a domain at this size, without segments.

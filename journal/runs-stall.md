@@ -1,10 +1,12 @@
-# Method: write stall
+# Recorded runs: the write stall
 
-The conditions behind the [results](../results.md), the reasons for their misses, and further figures.
+This is the full record of runs from before the release of 0.5.0. The manual has the [current results](../docs/reference/results.md).
+
+The conditions behind the [results](runs-overview.md), the reasons for their misses, and further figures.
 
 Unless a section says otherwise, a figure is the median of three runs on an otherwise idle 8-core AMD
 EPYC virtual machine, at commit 0751183. All servers of a run share one virtual disk, which reads 940 or
-writes 1,330 MB/s. The [journal](../../../journal/write-stall.md#every-case-against-v010-at-0751183) has the
+writes 1,330 MB/s. The [journal](write-stall.md#every-case-against-v010-at-0751183) has the
 ranges and floors, beside alternating runs of v0.1.0.
 
 ## Server failures
@@ -24,7 +26,7 @@ skewed, open-loop load that verifies every read. A blackhole route cuts a server
 | `large-standby`: 625 MB/s granted, on tmpfs | 5,000 | 13.7 |
 
 A silent primary's floor is its lease, 0.76 to 1.01 s. A killed primary's lease also runs out if the controller
-[sees no exit](../../internals/replication.md#leases-and-failover). Without
+[sees no exit](../docs/internals/replication.md#leases-and-failover). Without
 a standby the 8 GiB volume stalled for 50 s on these machines, which fault in tmpfs pages at 200 MB/s.
 
 ## The `full` size
@@ -36,7 +38,7 @@ a standby the 8 GiB volume stalled for 50 s on these machines, which fault in tm
 ## Region size
 
 `sim/region/compare_policies.py stall-targets` pools 100 independent failures of one server in
-[the region model](../../internals/recovery.md#the-region-model): 600 servers, and 140,000 volumes with a mean of 4.8 GB, 92% provisioned.
+[the region model](../docs/internals/recovery.md#the-region-model): 600 servers, and 140,000 volumes with a mean of 4.8 GB, 92% provisioned.
 The stalls include 1 s of detection and the round trips of a promotion.
 
 | Zone | Standbys | Stall p50 | p99 | Target | Over 30 s | Forecasts within 25% or 1 s | Too low |
@@ -51,7 +53,7 @@ in 3 s, so it is often too high there. It is accurate for 90% of those that are 
 
 Every volume has a target in all three zones. In the first, the longest stall is 203 s, against a limit of 243 s: 1.5 s plus 1.25
 times the copy at 85% of the link. Of all its stalls, 9% exceed that limit for their own size.
-[The journal](../../../journal/layouts-compared.md) compares the layouts in larger failures.
+[The journal](layouts-compared.md) compares the layouts in larger failures.
 
 `compare_policies.py segments` fails the servers of one busy volume of 16 TiB, in segments of 64 GiB. Without standbys, its floor is
 the copy of one segment over one link, 65 s.
@@ -93,7 +95,7 @@ The turns of a start grow with the store, and come before the shard serves anyth
 
 In the second run, the first write was acknowledged **3.0 s** after the kill of the mirror, and **2.8 s** after that of the primary. The target is 1.5 s.
 That time was 1.0 to 1.5 s at 4 TiB, and 0.1 s at 128 GiB. To list what the standby lacks, the source visits every row of the pair, and
-[segments](../../using/segments.md) divide that work. A new copy receives no empty chunk, so the standby held only 16,384 rows, and a copy of terabytes of data has not been timed.
+[segments](../docs/using/segments.md) divide that work. A new copy receives no empty chunk, so the standby held only 16,384 rows, and a copy of terabytes of data has not been timed.
 
 ## Copy rate and neighbors
 

@@ -1,6 +1,8 @@
-# Method: backups
+# Recorded runs: backups
 
-The conditions behind the [results](../results.md#snapshots-clones-and-backups). The machine is a KVM guest with 32 AMD
+This is the full record of runs from before the release of 0.5.0. The manual has the [current results](../docs/reference/results.md).
+
+The conditions behind the [results](runs-overview.md#snapshots-clones-and-backups). The machine is a KVM guest with 32 AMD
 EPYC vCPUs and one virtio disk. **Other work kept it at a load of 40 to 90 and shared its disk.** Each figure is the median
 (range) of three runs.
 

@@ -1,6 +1,8 @@
-# Method: verification
+# Recorded runs: verification
 
-This page has the commands behind the [results](../results.md#verification).
+This is the full record of runs from before the release of 0.5.0. The manual has the [current results](../docs/reference/results.md).
+
+This page has the commands behind the [results](runs-overview.md#verification).
 
 ## Simulator
 
@@ -8,11 +10,11 @@ This page has the commands behind the [results](../results.md#verification).
 build/bin/bulkhead-sim --seeds 1000000
 ```
 
-Each seed runs the production code of a small zone under random faults, in virtual time. The [simulator](../../internals/simulator.md)
+Each seed runs the production code of a small zone under random faults, in virtual time. The [simulator](../docs/internals/simulator.md)
 page lists the faults and the checks.
 
-The last sweep had 260,000 seeds from 6000000, at c259a226, and **4 of them failed.** In one, a [rejoin was slow](../../../journal/repairs-slow-a-rejoin.md). In the other three, a bad block was not
-repaired although a disk still had it intact, as in one of the [known issues](../../../README.md#known-issues). Their causes were not traced further. **No million has been run on this commit.**
+The last sweep had 260,000 seeds from 6000000, at c259a226, and **4 of them failed.** In one, a [rejoin was slow](repairs-slow-a-rejoin.md). In the other three, a bad block was not
+repaired although a disk still had it intact, as in one of the [known issues](../README.md#known-issues). Their causes were not traced further. **No million has been run on this commit.**
 
 Bad blocks have a sweep of their own, because the default mix rarely combines them with several cutovers.
 
@@ -27,7 +29,7 @@ PYTHONPATH=tests python3 -m independent --seed SEED --seconds 330 [--netns] [--d
   [--upgrade-from PROGRAM] [--episodes NAME...]
 ```
 
-The [checker](../../../tests/independent/README.md) runs real processes under random faults. It records what every client
+The [checker](../tests/independent/README.md) runs real processes under random faults. It records what every client
 sends and receives, and then checks that record against each promise.
 
 The last check had two runs of 330 s with `--netns` at c259a226: seed 601 with `--segments`, and seed 602 with `--disk-faults`. They had 73 episodes, about
@@ -51,7 +53,7 @@ each third's lowest quarter. The samples begin after a warm-up:
 | Those zones' etcd files | 72 | They level off one compaction interval later |
 | All others | 20 | Caches fill, and etcd keeps up to 10 minutes of revisions |
 
-The record of a replaced disk is never erased, because the disk may return. The controller's history of [events](../../operating/monitoring.md#events) is bounded, but would
+The record of a replaced disk is never erased, because the disk may return. The controller's history of [events](../docs/operating/monitoring.md#events) is bounded, but would
 take 16 hours to fill, so the check subtracts 96 bytes for each logged event.
 
 The last run, with seed 52 at 70786bb on a busy machine, violated no promise. The faulty zone's controller grew from 4.4 to 10.7 MiB with its 47,600 events.

@@ -1,6 +1,8 @@
-# Method: healthy I/O
+# Recorded runs: healthy I/O
 
-The conditions behind the [results](../results.md), the reasons for their misses, and further figures.
+This is the full record of runs from before the release of 0.5.0. The manual has the [current results](../docs/reference/results.md).
+
+The conditions behind the [results](runs-overview.md), the reasons for their misses, and further figures.
 
 ## Method
 
@@ -11,7 +13,7 @@ the volumes with two durable replicas, and fio reaches them through NBD. Checksu
 authentication are on, and wire encryption is off, as for the peers. The machine is an otherwise idle
 KVM guest with 32 AMD EPYC vCPUs and one virtio disk with ext4, which all servers share. Machines of this type differ by 10 to 15%.
 
-Encryption is on by default between machines. The [comparison of versions](versions.md) gives its cost, and the figures
+Encryption is on by default between machines. The [comparison of versions](runs-versions.md) gives its cost, and the figures
 for fresh volumes and for the client library.
 
 ## An aged set of 12 GiB
@@ -55,7 +57,7 @@ second for a few seconds. On a file of 24 GiB with flushes, another machine of t
   2.5 times Ceph needs 835 MiB/s of writes, beside the reads of the merges.
 - **At 92% full, the overlay holds too few blocks of each chunk** to merge them in one request. The uniform job issues 26,000 requests a
   second and the Zipf job 24,000, which is more than the disk sustains for random blocks alone.
-- Another series measured these jobs [with standbys and with encryption](versions.md#standbys-on-an-aged-set).
+- Another series measured these jobs [with standbys and with encryption](runs-versions.md#standbys-on-an-aged-set).
 
 ## tmpfs against version 0.2.0
 
@@ -76,9 +78,9 @@ PYTHONPATH=tests python3 -m bench --interfaces nbd --directory /dev/shm --volume
 | 1 MiB writes, MiB/s | 1,229 (1,187-1,552) | 1,337 (1,301-1,432) | 536 (519-560) |
 | 1 MiB reads, MiB/s | 1,838 (1,687-2,074) | 1,871 (1,637-1,907) | 911 (886-916) |
 
-- **Small requests are slower than in 0.2.0** because each now waits for its mirror's [confirmation](../../internals/replication.md#reads), and the mirror is busy too.
+- **Small requests are slower than in 0.2.0** because each now waits for its mirror's [confirmation](../docs/internals/replication.md#reads), and the mirror is busy too.
   In a separate series at 8 x 32, `trust_lease_clock = true` raised writes from 0.86 to 1.00 of 0.2.0's rate, and reads from 0.58 to 0.89.
-  The [journal](../../../journal/confirmation-latency.md) has that series, and the options that were tried.
+  The [journal](confirmation-latency.md) has that series, and the options that were tried.
 - **For 1 MiB requests,** the agent's thread and the primary's each copy every byte twice in the kernel's socket calls. Moving those calls
   to kernel threads gained at most 10% for reads and lost up to 33% for writes. fio reaches only 2,360 MiB/s against a server that does nothing.
 - An idle server of a default local cluster takes 24.2 to 24.5 MiB.
@@ -86,7 +88,7 @@ PYTHONPATH=tests python3 -m bench --interfaces nbd --directory /dev/shm --volume
 ## Single requests and PostgreSQL
 
 `sudo PYTHONPATH=tests python3 -m bench.commit_latency --builds OLD_BUILD build --directory /dev/shm` runs with a standby and wire encryption, and without polling.
-These are medians (ranges) of three alternating runs on an idle machine. The [journal](../../../journal/overlapped-proofs.md) has other depths, and a disk, where the gain is smaller or absent.
+These are medians (ranges) of three alternating runs on an idle machine. The [journal](overlapped-proofs.md) has other depths, and a disk, where the gain is smaller or absent.
 
 | Job | 0.4.0 | Now |
 |---|---|---|
