@@ -5,7 +5,7 @@
 On a quiet machine, a 4 KiB write at depth 1 took 650 us through NBD, against 154 us for a local
 durable write, and a read took 290 us against 78 us. Wakeups explained most of it. Figures are from
 fio through NBD on four servers, one setting changed at a time, in single runs of 2.5 s unless a
-range is given. docs/reference/methods/io.md has the repeated comparison.
+range is given. journal/runs-io.md has the repeated comparison.
 
 ## Polling
 
