@@ -65,3 +65,18 @@ Raising the size limit of `etcd restore` was not enough. With a restored backup 
 and the two controllers restarted the rebuild in turn: it had not finished after 150 s. In steps of 4,096
 volumes it finished in one term, and the zone served 66 s after the controllers' start. Both runs had etcd
 on tmpfs, no reporting servers and a heavily loaded machine.
+
+## Details and rare cases
+
+[The manual](../docs/operating/etcd-recovery.md) has the procedure and the usual cases.
+
+- No volume can be created before the accept, because a late server may hold one with the same name. A read of a bad block that a former member may hold also waits for it.
+- A volume that was detached shortly before the loss lists its detach as pending again. `rebuild accept` returns once its members have confirmed that, if they are up.
+- A restart counts against a confirmation if no controller has checked the server since. Its disk may be old, or it may have missed a change that only late servers know.
+  An unconfirmed volume does not fail over, move or accept calls, and a lone primary serves no reads.
+- A protected volume can be discarded only if no server has reported its first segment.
+- An unconfirmed record gets its name back once a late server has resolved the conflict.
+- A snapshot that the backup has as pending is not taken. If the members of an unsegmented volume had already cut it, it is listed, as `recovered-ID` unless one of them has stored its name.
+- The members that store a segmented volume's change are those of its first segment. A create waits for every segment.
+- A shard holds up to 128 KiB of hints. If a hint's server goes down, another takes it. A tombstone is also kept as a hint while a server that may have the replica is down.
+- The controller sees a clean stop, and normally a crash. It can miss the crash of a server that has only just registered.

@@ -18,3 +18,15 @@ checkpoint needs, so the recovered needs always fit. The data area is spread ove
 
 - Seed 32 of the crash test refused a replica that fitted, because an earlier and larger request of the shard had become infeasible and hid it.
 - The NBD model with three shards found that `volume export` took the first shard's copy, which was a former member. That fault was older than the pool.
+
+## Details and rare cases
+
+[The manual](../docs/operating/disks.md#the-space-pool) has the usual case.
+
+- Each shard has its own log and tables, and the tables of each cover the whole disk. A shard keeps most of its overlay in its part of the free space.
+- Quotas follow every change within about 100 ms. For a request, the other shards merge their overlays, also under load. A create, a resize, a clone, a revert, a copy or a write waits for that.
+- A granted request keeps its space against later ones for up to 5 s, or until its revert is refused, its resize is cancelled or its volume is purged.
+  A revert that needs space which another shard keeps in this way is refused instead of waiting, and purges nothing for it.
+- A shard owns as many extents as its quota, plus its spare ones. It gives up only those that neither its last checkpoint nor its log names, so quotas need not be stored.
+  After a restart, no shard serves until all have recovered and claimed their extents.
+- An eviction frees space in a sparse file only once it is logged, so it does not help if another program fills the file system at once.
