@@ -14,7 +14,7 @@ install(PROGRAMS tools/demo/demo.py TYPE BIN RENAME bulkhead-demo COMPONENT runt
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system COMPONENT runtime)
 install(DIRECTORY deploy/udev/ DESTINATION lib/udev/rules.d COMPONENT runtime)
 install(FILES README.md CHANGELOG.md TYPE DOC COMPONENT runtime)
-install(DIRECTORY docs deploy TYPE DOC COMPONENT runtime
+install(DIRECTORY docs deploy journal TYPE DOC COMPONENT runtime
         PATTERN debian EXCLUDE PATTERN systemd EXCLUDE)
 
 set(include_directory ${CMAKE_INSTALL_INCLUDEDIR}/bulkhead)

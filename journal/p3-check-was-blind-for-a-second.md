@@ -30,3 +30,8 @@ had 142 violations, and ten without it had none.
 **Tests.** `test_write_just_before_the_commit_of_a_replacement_is_a_violation`. In the record above, moving the acknowledgement to 0.300 s
 fails the new check and passes the loosened one. The injected bug does not separate the two: in its runs the hung primary stayed a member for more than a second after
 each such update, so the loosened check reported the same ones.
+
+## With standbys
+
+Once standbys replaced lost members within two seconds, the only listing of `domain-loss` came when every volume had moved, so its check of P3 covered none. `random-faults` had the same weakness. Both now also list the
+volumes every 0.1 s during the first 2 s. One run of each at the small size then checked 69 and 33 volumes. The figures of `domain-loss` from before that have no check of P3.

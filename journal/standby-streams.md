@@ -69,3 +69,8 @@ Standbys start a few seconds into a test, so a test that assumes two replicas wo
 - A copy without a source gets it from the controller.
 - A server asks the controller about its cached copies every 30 s.
 - After a restart, its server treats it like a copy of an unavailable volume until the first answer.
+
+## A control that no longer fails
+
+The model once had the wrong variant `IGNORE_PASS_VERSION`, in which a batch lowers the version that a pass has installed. Since a stream omits the blocks that a later write has replaced, the model finds no violation
+with it, which was checked again by restoring it. The stream still sends the higher version. No model shows that this is needed, and no argument that it is not.

@@ -54,3 +54,8 @@ One seed then still showed 5.2 s, because its copies began and ended between two
   and no handshake function reached 2%. The next guess was that a relay's acknowledgements travel alone, and they already share a packet with the reply. A second run ended at its time limit, on a host that withheld the processors.
 - **A new leader continues standbys slowly:** 272 s at 6,000 servers. A standby holds the rate for its catch-up until its slice's next turn, 15 s or more later, and old figures inflate that rate.
 - **A link cut at 6,000 servers** cost 24 and 31 million report entries, against 0.9 million at 2,000. Whole lists before a full report, and repetitions for each attempt to reconnect, are the suspects. It was not traced.
+
+## The measure of the first grant
+
+The 2.3 s were measured when the scenario also took an increase of the copied bytes for a grant, because short copies fell between two samples. A second reader noted that copies which the controller has started raise that
+counter too. The scenario again counts only a sampled grant, and has not been run at the stand-in size since.

@@ -57,8 +57,8 @@ def check_write_gates(run: Run) -> None:
             acknowledged_at = run.volume_reports[volume_id]["first_ack_after_mark"][gate.mark_index]
             acknowledged_count += acknowledged_at is not None and acknowledged_at < gate.until
     run.result.add_check("P3: volumes that acknowledged a write with one copy", acknowledged_count)
-    run.result.measures["written_volume_count_checked_for_p3"] = sum(
-        len(gate.volume_ids) for gate in run.write_gates)
+    run.result.measures["written_volume_count_checked_for_p3"] = len(
+        {(gate.mark_index, volume_id) for gate in run.write_gates for volume_id in gate.volume_ids})
 
 
 def check_budget(run: Run) -> None:

@@ -3,20 +3,24 @@
 import logging
 import math
 import random
+import threading
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any
 
 from harness import Process, TenantLoad
 from scenarios.measures import compute_longest_stall
 from scenarios.monitor import Monitor
-from scenarios.operator_api import Listing
+from scenarios.operator_api import ApiUnavailableError, Listing
 from scenarios.parameters import Parameters
 from scenarios.result import Result
 from scenarios.testbed import Testbed, get_names, wait_for_api
 
 RECOVERY_TIMEOUT_SECONDS = 240
+EARLY_GATE_SECONDS = 2
 
 
 def compute_copy_floor(
@@ -88,6 +92,30 @@ class Run:
         self.add_write_gate(
             mark_index, listing.started_at, listing.find_volumes_on(get_names(lost_servers)))
         return listing
+
+    @contextmanager
+    def record_early_write_gates(
+        self, mark_index: int, lost_servers: list[Process]
+    ) -> Iterator[None]:
+        """Standbys replace lost members within seconds, so a later listing would check none."""
+        is_stopping = threading.Event()
+
+        def record_gates() -> None:
+            end = time.monotonic() + EARLY_GATE_SECONDS
+            while not is_stopping.wait(0.1) and time.monotonic() < end:
+                with suppress(ApiUnavailableError):
+                    listing = self.testbed.api.list_volumes("a")
+                    self.add_write_gate(mark_index, listing.started_at,
+                                        listing.find_volumes_on(get_names(lost_servers)))
+
+        # The caller restores the servers next, so the last listing must have ended by then.
+        with ThreadPoolExecutor() as executor:
+            result = executor.submit(record_gates)
+            try:
+                yield
+            finally:
+                is_stopping.set()
+        result.result()
 
     def add_write_gate(self, mark_index: int, until: float, volume_ids: set[str]) -> None:
         self.write_gates.append(WriteGate(mark_index, until, volume_ids & self.writer_ids))

@@ -1,6 +1,6 @@
 /*
  * Disks that go back in time, and the deletion of former members ("Restarts and old disks" and
- * "Former members" in docs/internals/replication.md). Node 0 is the one that loses data.
+ * docs/operating/former-members.md). Node 0 is the one that loses data.
  *
  * replication.pml covers seals, leases and roles, so here a cutover is one step, and either member
  * may act as the primary. Every write goes to a block of its own.

@@ -163,7 +163,8 @@ class DomainLoss(Scenario):
 
     def _observe_outage(self, run: Run, seconds: float) -> None:
         mark_index = run.add_mark()
-        time.sleep(seconds)
+        with run.record_early_write_gates(mark_index, self.victims):
+            time.sleep(seconds)
         self.outage_listing = run.record_write_gate(mark_index, self.victims)
 
     def _flap_links(self, run: Run, processes: list[Process]) -> None:

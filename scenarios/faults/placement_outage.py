@@ -1,7 +1,6 @@
 """Recoveries race for the same volumes. Then placement is down in a storm, and meets a backlog."""
 
 import json
-import math
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -191,12 +190,7 @@ class PlacementOutage(Scenario):
         restarted_at = self.storm_backlog["restarted_at"]
         samples = [(sampled_at - restarted_at, status)
                    for sampled_at, status in run.monitor.recovery if sampled_at > restarted_at]
-        # A short copy can begin and end between two samples.
-        old_bytes = max((status["copied_bytes_total"] for _, status in samples
-                         if status["queued_count_by_reason"].get("leader_change")),
-                        default=math.inf)
         grant_times = [seconds for seconds, status in samples
-                       if status["granted_bytes_per_second"] > 0
-                       or status["copied_bytes_total"] > old_bytes]
+                       if status["granted_bytes_per_second"] > 0]
         result.add_target("first grant, s after the restart", min(grant_times, default=None),
                           "<=", 3)

@@ -41,7 +41,8 @@ class RandomFaults(Scenario):
     def run_round(self, run: Run) -> None:
         with self._fail_servers(run) as lost_servers:
             mark_index = run.add_mark()
-            with ExitStack() as control_plane_fault:
+            with run.record_early_write_gates(mark_index, lost_servers), \
+                    ExitStack() as control_plane_fault:
                 if run.random.random() < 0.5:
                     control_plane_fault.enter_context(self._fail_control_plane(run))
                 time.sleep(run.random.uniform(*FAULT_SECONDS))

@@ -17,7 +17,7 @@ bool needs_discard(const Replica& replica) {
 }
 
 // Whether the shard keeps copies that only an operator may discard, and lacks the space to become a
-// member of the pair. Its own former member of that pair would become an image.
+// member of the pair because of them. Its own former member of that pair would become an image.
 bool is_filled_by_kept_copies(const Shard& shard, const pb::VolumeRecord& record) {
   ReplicaTable& replicas = shard.get_node()->get_replicas();
   const Store& store = *shard.get_store();
@@ -27,12 +27,15 @@ bool is_filled_by_kept_copies(const Shard& shard, const pb::VolumeRecord& record
            get_provisioned_size(copy->get_stored().size, /*is_reserved=*/false) +
                store.get_stored_bytes(id);
   }
-  if (store.get_free_bytes() >= record.size_bytes()) return false;
-  return std::ranges::any_of(replicas.get_replicas(),
-                             [](const auto& entry) { return needs_discard(entry.second); }) ||
-         std::ranges::any_of(replicas.get_images().get_images(), [](const auto& entry) {
-           return std::ranges::any_of(entry.second, needs_discard);
-         });
+  std::uint64_t kept_bytes = 0;
+  const auto add_copy = [&](const Replica& copy) {
+    if (needs_discard(copy)) kept_bytes += round_up(copy.get_stored().size, kChunkSize);
+  };
+  for (const auto& [other_id, replica] : replicas.get_replicas()) add_copy(replica);
+  for (const auto& [other_id, images] : replicas.get_images().get_images())
+    std::ranges::for_each(images, add_copy);
+  return store.get_free_bytes() < record.size_bytes() &&
+         store.get_free_bytes() + kept_bytes >= record.size_bytes();
 }
 
 // The README's known issue: kept copies leave no space for the re-mirror on any possible target.
@@ -45,10 +48,12 @@ bool is_blocked_by_kept_copies(const Zone& zone, const pb::VolumeRecord& record,
   const auto is_filled = [&](const Shard* shard) {
     return is_filled_by_kept_copies(*shard, record);
   };
-  return std::ranges::all_of(zone.get_servers(), [&](const auto& server) {
-    return server.get() == &lost_server || server->get_options().rack == source_rack ||
-           std::ranges::all_of(server->list_shards(), is_filled);
-  });
+  std::vector<const Shard*> targets;
+  for (const auto& server : zone.get_servers()) {
+    if (server.get() != &lost_server && server->get_options().rack != source_rack)
+      std::ranges::copy(server->list_shards(), std::back_inserter(targets));
+  }
+  return !targets.empty() && std::ranges::all_of(targets, is_filled);
 }
 
 }  // namespace

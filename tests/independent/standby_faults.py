@@ -127,7 +127,8 @@ def check_standby_export(volume: ModeledVolume, copy: Any, updates: list[Update]
     testbed = volume.testbed
     with interrupt_process(testbed, copy["server"], "kill"):
         values = decode_image(
-            testbed.export_replica(volume.id, get_data_directory(testbed, copy["server"])))
+            testbed.export_replica(volume.id, get_data_directory(testbed, copy["server"]),
+                                   has_segments=False))
     current_at = datetime.fromisoformat(copy["current_at"]).timestamp()
     required_count = sum(update.acknowledged_at < current_at for update in updates)
     prefix_length = find_longest_prefix(volume.values, updates, values)
