@@ -73,7 +73,8 @@ class Testbed:
         self.servers = servers[:parameters.server_counts[0]]
         # A standby would spare the copies that most faults are meant to cause.
         for zone in ZONES[1:] if has_standbys else ZONES:
-            self.update_recovery_settings(zone, is_standby_enabled=False)
+            if self.select_processes("server", zone=zone):  # The benchmarks have one zone.
+                self.update_recovery_settings(zone, is_standby_enabled=False)
         if parameters.copy_fraction is not None:
             self.set_budget(parameters.budget_fraction, parameters.copy_fraction)
         self.added_servers = servers[parameters.server_counts[0]:]

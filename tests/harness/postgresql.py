@@ -83,7 +83,8 @@ class Database:
             try:
                 yield process
             finally:
-                process.send_signal(signal.SIGQUIT)  # The server's immediate shutdown.
+                # SIGQUIT is the server's immediate shutdown. A shell's background job ignores it.
+                process.send_signal(signal.SIGQUIT if program == "postgres" else signal.SIGKILL)
 
     @contextlib.contextmanager
     def serve(self) -> Iterator[Process]:

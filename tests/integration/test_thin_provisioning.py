@@ -75,6 +75,8 @@ def test_full_disks_take_new_chunks_again_after_a_trim(start_cluster):
     write_range(first, DATA)
     offset, cookie = write_until_waiting(cluster, "second", second, DATA, 0)
     assert 12 * MIB <= offset <= 16 * MIB
+    wait_until(lambda: cluster.get_recovery_status()["stored_bytes"] >= 2 * (len(DATA) + offset),
+               "both servers have reported their full disks")
     assert "no room" in refuse_volume(cluster, "4MiB")
 
     first.trim(24 * MIB, 0)
