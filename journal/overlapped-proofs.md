@@ -102,3 +102,9 @@ slow disk. The primary counted neither answer as progress, took the mirror for s
 
 Only a pairing cleared the ranges of forwarded writes. After a cutover whose new mirror died before it paired, or a promotion of the former primary, reads of those blocks waited for a new pair although
 the write was settled. Both now clear the ranges. The tester's two probes failed before that, and became tests in `ForwardedWriteTest`.
+
+## The control of `link-cut`
+
+That scenario drops large packets just before its cut, which used to leave writes on the primary alone for a catch-up. A small write is now logged nowhere if the mirror never receives it, so the control with a faulty
+catch-up passed the scenario. The control now also injects `log_write_under_lease`, which restores that state. The scenario itself exercises a catch-up only by chance, for writes above 256 KiB; the simulator still
+catches the faulty catch-up alone. Larger writes at the mark would restore that coverage, and have not been tried.

@@ -51,12 +51,13 @@ def check_reads(run: Run, report: Any) -> None:
 
 
 def check_write_gates(run: Run) -> None:
-    acknowledged_count = 0
+    violating_ids = set()
     for gate in run.write_gates:
         for volume_id in gate.volume_ids:
             acknowledged_at = run.volume_reports[volume_id]["first_ack_after_mark"][gate.mark_index]
-            acknowledged_count += acknowledged_at is not None and acknowledged_at < gate.until
-    run.result.add_check("P3: volumes that acknowledged a write with one copy", acknowledged_count)
+            if acknowledged_at is not None and acknowledged_at < gate.until:
+                violating_ids.add(volume_id)
+    run.result.add_check("P3: volumes that acknowledged a write with one copy", len(violating_ids))
     run.result.measures["written_volume_count_checked_for_p3"] = len(
         {(gate.mark_index, volume_id) for gate in run.write_gates for volume_id in gate.volume_ids})
 
