@@ -160,6 +160,7 @@ A few of these bugs are still open. The README lists the [known issues](../READM
 ### Bad blocks, old disks and kept copies
 
 - [A copy destroyed the last intact copy of a block that had been lost twice](twice-lost-block.md)
+- [A read fails although a kept copy has its block intact (open)](intact-block-on-a-kept-copy-is-not-used.md)
 - [A copy onto a kept former member hid a trim from later copies](deferred-clearing-hid-a-trim.md)
 - [A copy overwrote its intact block with an error marker](marker-over-an-intact-block.md)
 - [A copy whose cutover had failed repaired a block with an unacknowledged write](unused-copy-supplied-an-uncommitted-write.md)
