@@ -10,12 +10,13 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from bench.healthy_io import JOBS, age_volumes, prefill_volumes, spread_job
-from bench.measurement import format_range, load_api, print_header, print_row, run_fio
+from bench.measurement import (
+    format_range, get_cpu_seconds, print_header, print_row, run_fio, set_standbys)
 from harness import MIB, Cluster, wait_until
 
 SERVER_COUNT = 4
 AGED_JOBS = JOBS[:6]
-VARIANTS = ["plaintext", "encrypted", "standbys"]
+VARIANTS = ["plaintext", "encrypted", "standbys", "encrypted-standbys"]
 
 
 @contextmanager
@@ -37,11 +38,6 @@ def set_encryption(cluster: Cluster, is_enabled: bool) -> None:
             raise RuntimeError(f"{process.config_path} does not set tls.encryption")
         process.config_path.write_text(config)
     cluster.restart_processes(*(process.name for process in processes))
-
-
-def set_standbys(cluster: Cluster, is_enabled: bool) -> None:
-    load_api(cluster).call("PATCH", "/v1/zones/a/recovery", {
-        "is_standby_enabled": is_enabled, "standby_threshold_bytes": MIB})
 
 
 def attach_volumes(cluster: Cluster, names: list[str]) -> list[str]:
@@ -73,19 +69,22 @@ def measure_variant(
     cluster: Cluster, names: list[str], variant: str, options: argparse.Namespace
 ) -> None:
     set_standbys(cluster, False)
-    set_encryption(cluster, variant == "encrypted")
+    set_encryption(cluster, "encrypted" in variant)
     targets = [f"--uri={uri}" for uri in attach_volumes(cluster, names)]
     jobs = [spread_job(job, len(names)) for job in AGED_JOBS]
-    if variant == "standbys":
+    if "standbys" in variant:
         # Only a recently written volume gets a standby.
         run_fio(jobs[0], targets, 0.5, "--ioengine=nbd")
         set_standbys(cluster, True)
         wait_for_standbys(cluster)
     run_fio(jobs[0], targets, options.warmup_seconds, "--ioengine=nbd")
+    pids = [server.pid for server in cluster.list_processes("server") if server.pid]
     for job in jobs:
+        start_seconds = get_cpu_seconds(pids)
         sample = run_fio(job, targets, options.seconds, "--ioengine=nbd")
+        cpu_us = 1e6 * (get_cpu_seconds(pids) - start_seconds) / (sample.iops * options.seconds)
         print_row(variant, job.name, format_range([sample.iops]),
-                  format_range([sample.p99_us / 1000]),
+                  format_range([sample.p99_us / 1000]), format_range([cpu_us]),
                   str(cluster.get_recovery_status()["standby_count"]))
 
 
@@ -109,7 +108,7 @@ def main() -> None:
     if not options.directory.exists():
         with run_cluster(cluster):
             create_aged_volumes(cluster, names, options)
-    print_header("Variant", "Job", "IOPS", "p99, ms", "Standbys")
+    print_header("Variant", "Job", "IOPS", "p99, ms", "Servers' CPU, us", "Standbys")
     for variant in options.variants:
         with run_cluster(cluster):
             measure_variant(cluster, names, variant, options)

@@ -11,7 +11,8 @@ from pathlib import Path
 
 from bench.aged_set import wait_for_standbys
 from bench.measurement import (
-    Job, format_range, get_cpu_seconds, load_api, print_header, print_row, run_fio, run_with_build)
+    Job, format_range, get_cpu_seconds, print_header, print_row, run_fio, run_with_build,
+    set_standbys)
 from bench.versions import Measurements
 from harness import KIB, MIB, Cluster
 from harness.postgresql import create_database
@@ -61,8 +62,7 @@ def measure_build(options: argparse.Namespace) -> dict[str, float]:
     with (tempfile.TemporaryDirectory(prefix="bulkhead-bench-", dir=options.directory) as directory,
           Cluster(Path(directory, "cluster"), zones=1, servers_per_zone=3, server_capacity="1GiB",
                   encryption="always", set=[*settings, *options.set]) as cluster):
-        load_api(cluster).call("PATCH", "/v1/zones/a/recovery", {
-            "is_standby_enabled": options.standbys, "standby_threshold_bytes": MIB})
+        set_standbys(cluster, options.standbys)
         cluster.create_volume("volume", 256 * MIB)
         uri = cluster.attach_volume("volume")
         subprocess.run(["fio", "--name=fill", "--ioengine=nbd", f"--uri={uri}", "--rw=write",

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from bench.healthy_io import JOBS
 from bench.measurement import (
-    Job, format_range, get_cpu_seconds, load_api, print_header, print_row, run_fio)
+    Job, format_range, get_cpu_seconds, print_header, print_row, run_fio, set_standbys)
 from harness import KIB, MIB, Cluster, wait_until
 
 VOLUME_COUNT = 8
@@ -53,8 +53,7 @@ def deploy_build(build: Path, options: argparse.Namespace) -> Iterator[Deploymen
           Cluster(Path(directory, "cluster"), program=build.resolve() / "bin/bulkhead", zones=1,
                   servers_per_zone=4, server_capacity=VOLUME_COUNT * options.volume_mib * MIB,
                   encryption="always", set=options.set) as cluster):
-        load_api(cluster).call("PATCH", "/v1/zones/a/recovery", {
-            "is_standby_enabled": options.has_standbys, "standby_threshold_bytes": MIB})
+        set_standbys(cluster, options.has_standbys)
         targets = []
         for index in range(VOLUME_COUNT):
             cluster.create_volume(f"volume-{index}", options.volume_mib * MIB)

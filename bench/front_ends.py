@@ -41,7 +41,7 @@ def compare_variants(cluster: Cluster, variants: dict[str, tuple[list[str], str]
     agent_pids = [agent.pid for agent in cluster.list_processes("agent") if agent.pid]
     print_header("Job", *(f"{variant}, {unit}" for variant in variants
                           for unit in ("IOPS", "agent's us")))
-    for job in JOBS:
+    for job in (job for job in JOBS if job.name in options.jobs):
         columns: list[list[float]] = [[] for _ in range(2 * len(variants))]
         for _ in range(options.repeat_count):
             for variant, rates, costs in zip(variants.values(), columns[::2], columns[1::2]):
@@ -56,6 +56,8 @@ def compare_variants(cluster: Cluster, variants: dict[str, tuple[list[str], str]
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
+    job_names = [job.name for job in JOBS]
+    parser.add_argument("--jobs", nargs="+", choices=job_names, default=job_names)
     parser.add_argument("--volume-mib", type=int, default=128)
     parser.add_argument("--seconds", type=float, default=2)
     parser.add_argument("--repeat-count", type=int, default=3)

@@ -83,6 +83,13 @@ def load_api(cluster: Cluster) -> Api:
     return replace(Api.load(cluster.config_path), validates_responses=False)
 
 
+def set_standbys(cluster: Cluster, is_enabled: bool) -> None:
+    """Earlier versions have a higher default threshold, and version 0.1.0 refuses the field."""
+    threshold = {"standby_threshold_bytes": MIB} if is_enabled else {}
+    load_api(cluster).call(
+        "PATCH", "/v1/zones/a/recovery", {"is_standby_enabled": is_enabled, **threshold})
+
+
 def has_purge_option(cli: Cli) -> bool:
     """Before version 0.3.0, every delete was a purge, and the option is refused."""
     return "--purge" in cli.run_text("volume", "delete", "--help")

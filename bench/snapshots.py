@@ -199,6 +199,7 @@ def measure_spreading(directory: Path, options: argparse.Namespace) -> None:
     with Cluster(directory / "cluster", zones=1, servers_per_zone=options.servers,
                  server_capacity=128 * size) as cluster:
         api = Api.load(cluster.config_path)
+        api.call("PATCH", "/v1/zones/a/recovery", {"is_standby_enabled": options.standbys})
         image = cluster.create_volume("image", size)
         uri = cluster.attach_volume("image")
         fill_volume(uri, size)
@@ -249,6 +250,8 @@ def main() -> None:
     parser.add_argument("--clone-count", type=int, default=200, help="for spreading")
     parser.add_argument("--servers", type=int, default=24, help="for spreading")
     parser.add_argument("--concurrency", type=int, default=8, help="for spreading: of creates")
+    parser.add_argument("--standbys", action="store_true",
+                        help="for spreading: each clone's standby then stores the whole image")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="bulkhead-bench-", dir=options.directory) as directory:
         MEASUREMENTS[options.measurement](Path(directory), options)

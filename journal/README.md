@@ -143,6 +143,8 @@ The [key decisions](#key-decisions) come first, and the [measurements](#measurem
 - [Recorded runs: separate machines](runs-machines.md)
 - [Recorded runs: scale](runs-scale.md)
 - [Recorded runs: healthy I/O](runs-io.md)
+- [Recorded runs: version 0.5.0 against 0.4.0, 0.1.0 and Ceph](runs-0.5.0.md)
+- [The missed speed targets: profiles and last attempts](missed-speed-targets.md)
 - [Recorded runs: versions 0.1.0 to 0.3.0 and Ceph compared](runs-versions.md)
 - [Recorded runs: snapshots and clones](runs-snapshots.md)
 - [Recorded runs: backups](runs-backups.md)
@@ -160,7 +162,8 @@ A few of these bugs are still open. The README lists the [known issues](../READM
 ### Bad blocks, old disks and kept copies
 
 - [A copy destroyed the last intact copy of a block that had been lost twice](twice-lost-block.md)
-- [A read fails although a kept copy has its block intact (open)](intact-block-on-a-kept-copy-is-not-used.md)
+- [Four failed seeds of the final code of 0.5.0](open-seeds-of-0.5.0.md)
+- [A read failed although a kept copy had its block intact](intact-block-on-a-kept-copy-is-not-used.md)
 - [A copy onto a kept former member hid a trim from later copies](deferred-clearing-hid-a-trim.md)
 - [A copy overwrote its intact block with an error marker](marker-over-an-intact-block.md)
 - [A copy whose cutover had failed repaired a block with an unacknowledged write](unused-copy-supplied-an-uncommitted-write.md)
@@ -297,7 +300,9 @@ A few of these bugs are still open. The README lists the [known issues](../READM
 - [A drain moved a clone to a server without room for its snapshots](clone-moved-without-its-snapshots.md)
 - [A failed clone left an unusable volume](failed-clone-left-a-volume.md)
 - [A fetch multiplied snapshots that share data through reverts](fetch-after-reverts.md)
-- [A member that cannot fetch a snapshot is not always moved](blocked-fetch-is-not-moved.md)
+- [After the loss of a domain, a full disk was not unloaded](full-survivor-is-not-unloaded.md)
+- [A member that could not fetch a snapshot was not always moved](blocked-fetch-is-not-moved.md)
+- [Standbys were evicted for provisioned space](standbys-evicted-for-provisioned-space.md)
 - [A nearly blank volume above half a server could not be cloned](large-blank-volume-not-cloned.md)
 - [A pending snapshot outlived its name](pending-snapshot-outlived-its-name.md)
 - [A promotion left a snapshot pending for ever](promotion-left-a-pending-snapshot.md)
@@ -346,7 +351,7 @@ A few of these bugs are still open. The README lists the [known issues](../READM
 - [A large NBD request on a healthy volume waited for stalled volumes](large-request-waits-for-stalled-volumes.md)
 - [A new NBD connection got the old size after a resize](handshake-states-old-size.md)
 - [A restart left the NBD sockets owner-only](restart-keeps-socket-mode.md)
-- [A saturated link of a compute host is shared unevenly (open)](saturated-host-link-is-shared-unevenly.md)
+- [A saturated link of a compute host was shared unevenly](saturated-host-link-is-shared-unevenly.md)
 - [A wait behind data counted as silence](wait-behind-data-counts-as-silence.md)
 - [An attachment's only client could not write without a controller](only-client-waits-for-the-controller.md)
 - [An idle segment lost track of its servers](idle-segment-misses-moves.md)

@@ -75,3 +75,8 @@ Between the handover and the detach or hand-back, a write that follows an idle m
 death does not make the destination a [departed writer](../docs/using/client-library.md#writes-that-nobody-waits-for), unless it had a write outstanding.
 
 A migration's destinations share their attachment number until the handover, so the agent removes such an attachment by number only after the API has ended it.
+
+## Details and rare cases
+
+- If etcd is lost during a handover, the source keeps the write access, but its unanswered writes fail with `EIO`.
+- If either host cannot reach the primary, the mirror takes over.

@@ -76,3 +76,5 @@ The client's profile with S3 is 36% SHA-256 (once for the object and once for th
 
 A random test made 62 incrementals of a plain and a segmented volume between writes, trims, reverts, moves, and kills of
 a member before or during the backup, and deleted backups and snapshots at random. Every restore equalled its snapshot.
+
+Under `dev up --netns`, the commands reach no S3 server outside the cluster.

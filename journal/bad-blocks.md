@@ -144,3 +144,9 @@ still lack blocks: the refusal that copying every mark has removed. With
   that 0.2.0 has made breaks this proof. Reads of the block then fail until it is overwritten, and the former member is kept.
 - A cutover with error markers names the removed member in the config as `retained_node_id`, which keeps its replica. The primary clears the
   field once the former member has shown that it keeps its replica by itself.
+
+- **Bad blocks at a cutover.** A source waits up to 3 s for its repairs before it seals. It copies each remaining bad block as an **error marker**, and passes on all its marks. The new
+  pair fetches those blocks from [former members](../docs/operating/former-members.md), which are kept until then. Without a checksum, a former member's block is right
+  if neither side has written it since their histories parted. That also holds after a promotion, for the members that earlier cutovers removed.
+- **The wait of a read.** A read that waits for an absent former member fails once it has waited 10 minutes and the
+  controller knows of no such server that may return, for example after `bulkhead server remove --force`. After a rebuild of etcd it also waits for `bulkhead rebuild accept`.

@@ -58,3 +58,15 @@ or if it was attached before its create had succeeded.
 - A node drops a fetched cut without a clone 5 minutes after the last create or fetch, or a minute after the last `OriginRequest`.
 - The controller withdraws a fetch that has run for 5 s if its disk has no room left for a clone.
 - Each segment of a clone is planned on its own, so a clone may use more than 32 servers. Segments beyond the snapshot's end are blank.
+- After a clone has moved, its snapshots are also charged for the data that they shared with its source.
+
+**The plan for a cut.**
+
+Each **holder** of a cut takes as many clones as fit into half of its free space, but at least 4 and at most 24. Placement prefers the holders with the fewest.
+
+1. When these limits leave too little for the expected creates, placement names up to two further nodes.
+2. Those fetch the cut from the holders, as a member fetches a snapshot.
+3. A create waits while no two holders are below their limits. The limits are granted again every 10 s of a fetch, and are ignored if no further node has room.
+4. A node drops a fetched cut that has no clone 5 minutes after the last create or fetch.
+
+The planner has no durable state, and plans each segment on its own. `CloneFinisher` commits that a create has finished before the call succeeds, and purges a clone that fails earlier.

@@ -80,3 +80,23 @@ The second row varies more between runs than between the methods. The two progra
   judges only the nodes that have a session or whose process has exited. Any other may be waiting in the backlog. The leader repeats each
   node's last lease once a second meanwhile, so that the node keeps its connection. A node leaves a controller that is silent for 2 s. If
   that controller answers handshakes and has timed out before, the node waits 10 s.
+
+**Lagging and unreachable leaders.**
+
+These rules also apply to placement:
+
+- A leader that **lags** by 200 ms or more publishes that, and the standby waits longer, up to 8 s. A leader that is short of processor time thus keeps its term.
+- A standby replaces a leader that few servers reach, if more than twice as many nodes have kept asking the standby for 2 s.
+
+**Slow nodes, and the controller's own delays.**
+
+A slow mirror can become the primary, and a hung or stopping one cannot. A volume leaves a primary that is only slow
+at most once in 60 s, and that time doubles with each repetition, so the roles do not flap.
+
+The controller does not blame a node for its own delays:
+
+- Time in which it did not run is not counted as silence, and a node is down only if the controller has reached etcd since the missed heartbeat.
+- After a takeover, a pause of 1 s or an etcd stall, it judges no node for 2 s, or up to 20 s while nodes keep registering.
+- While it has a backlog of frames or handshakes, it judges only the nodes that have a session or whose process has exited.
+
+A node leaves a controller that is silent for 2 s.

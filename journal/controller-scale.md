@@ -165,3 +165,7 @@ limit of their own; one of 24 small runs had that.
   so after the loss of a failure domain most volumes need one commit instead of two.
 - The leader handles each thread's frames for at most 20 ms at a time, and publishes at most 2,048 committed changes, so that it renews its
   term during a storm.
+
+- **Deferred records.** While 252 reconfigurations are uncommitted, further ones are committed in `deferred/` keys of up to a thousand records. A volume's record is its highest version under either key.
+  After 5 s the leader copies them to `volumes/`. While 1,024 are uncommitted, cutovers go before failovers.
+- **Statistics.** Servers report their volumes' stored bytes, I/O rates and stalls every 2 s. Above 200,000 pairs, the leader lengthens that interval in proportion.

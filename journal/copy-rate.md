@@ -63,3 +63,12 @@ The budget is what is scarce in a storm, so the better ratio wins. No rate decid
 the one before had to wait for bandwidth. A copy that the processor limits stops waiting, and so stops compressing. At
 1 Gbit/s, 300 MiB of system files took 180 MiB on the wire and stalled their writer for 1.8 s. Uncompressed, the
 link alone would need 2.5 s.
+
+## Details and rare cases
+
+- **The window.** A source keeps 50 ms of its rate in flight, which bounds the burst when a link heals. The target acknowledges data once it is durable, or up to 1 MiB earlier for an urgent copy.
+  The completion of a copy is always durable before its cutover.
+- **Moves under a fast writer.** After the first pass, a move slows the writer, by a fifth every 0.2 s, to half of the rate of the copy. That limit ends
+  with the cutover, or within 1 s if the copy stalls. A move that gets less than 2 MiB/s slows nobody, and may not finish until it gets more. Standbys never slow a writer.
+- **Yielding.** While a fast copy runs, its source measures the round trip to the target every 10 ms, on the port that tenants' writes use. If it stays more than 2 ms above the shortest for 50 ms, the server's copies
+  slow down by 15%. Otherwise they gain 2% of the bandwidth. They always keep a quarter of it, if they have the grants. A source with several targets does not notice a queue at only one of them.

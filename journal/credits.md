@@ -94,3 +94,7 @@ Moves off the disk start with the volumes whose former member has returned, beca
 
 **Pin credits.** The mirror is not debited for chunks that it does not share, and for none if it has no snapshot or image. The primary forgets those chunks at a snapshot, at a revert, and when the mirror begins to fetch a snapshot.
 Pin credit that no write needs yet is at most 1% of a shard. A re-mirror that would leave less than 5% of a disk's provisioned space does not count against pin credits.
+A pin credit lasts until the member pairs again. It counts in both accounts, or only in the physical one on an overcommitted disk.
+
+**Idle credits.** An idle credit is 1/64 of the volume's size, from 1 to 16 MiB, and a grown one shrinks within 2 s. A trim needs none, except where a clone still reads its origin's data.
+Cached copies and unreserved standbys may occupy the space of a credit, and are evicted only when a write needs it. A request for credit may also wait for the disk's other shards.

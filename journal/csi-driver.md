@@ -75,7 +75,34 @@ unregistered, and its node could neither mount nor unmount. The plugin now repla
 runc's `NoPivotRoot`, the usual way to run containers from an initramfs, unmounted the guest's `/proc` as soon as a container had a shared mount. The guest
 runs kubelet and containerd in a bind mount of its root instead.
 
+## A published device's number
+
+A raw block volume is published as a mount of its device node, which holds only a number. A tester closed the device, and had it released in three ways: an unstage, a stage after
+a crash of the agent, and a forced detach with ublk. The next volume got the number, and the first path then reached that volume. With ublk, both had 259:0 although their names are random.
+kubelet hides this by opening each raw device through a loop device. Nomad does not.
+
+| Option | Problem |
+|---|---|
+| Ask tasks to keep the device open | The first version. A task that restarts cannot |
+| Refuse to disconnect a device that the mount table lists | The agent removes a ublk device without the plugin |
+| Keep a descriptor in the plugin | It ends with the plugin |
+| **Keep the device open with a loop device** | Chosen. Its offset is a hash of the volume and the path, so sysfs identifies it, and its size is 0 |
+
+## The temporary snapshot of a clone
+
+The first version reused any snapshot `clone-csi-NAME`. A clone that had failed during an outage of placement therefore gave its old content to a later clone of that name, which Nomad's users choose.
+A new snapshot in every call would restart a fetch for ever, and a limit on its age would do so for a large one. The plugin therefore remembers, for six minutes and only in memory, which creates have ended
+as `pending`, and takes a new snapshot for all others.
+
+## A create after a loss of etcd
+
+A rebuild keeps a volume's labels and loses its idempotency key, so a repeated create failed with `ALREADY_EXISTS` for good. If the labels match the request, the plugin now returns the volume once it is healthy.
+
 ## Whether a volume is blank
 
 The first version passed the servers' last report of the used bytes from the attach to the node. A tester had a volume with data formatted: the report was missing for a new clone and after a restart of the controller, and it
 can be late. Refusing to attach without a report would have left the late ones. The node now asks its agent, which lists the volume's allocated ranges on the servers just before the format.
+
+## Details and rare cases
+
+- A clone that waits for a fetch keeps its temporary snapshot only while the same plugin gets the call again within six minutes. Otherwise the fetch starts again.

@@ -66,3 +66,21 @@ proves that the block is current, since its chunk is sent because it has changed
 - A block that is bad on the source replaces the block of the copy only if its chunk is sent for another reason. Otherwise the copy keeps
   its block, and gets only the source's mark. A copy without a watermark receives no trimmed chunk. Any other receives up to 256 adjacent
   ones in one message.
+
+**When a copy is sent whole.**
+
+The watermark falls to 0, and the whole volume is sent, in these cases:
+
+- The histories differ, or a cutover since then had no [proof](../docs/operating/former-members.md#history).
+- The copy's disk was rolled back, or its log was damaged.
+- The source has no record of trims that old.
+- The copy is ahead of a source that has proof of every acknowledged write. A source without that proof becomes [suspect](../docs/internals/replication.md#restarts-and-old-disks) instead.
+
+**The deletion of a cached copy.**
+
+A server deletes a cached copy when another replica needs the space, within 30 s of the volume's deletion, when the server is drained, and after 24 hours without use or a restart. There are two exceptions:
+
+- A copy of an unavailable volume may be all that is left of it. It does not expire. It is deleted for space only after the other copies of its disk, and only if that makes enough room.
+- A copy with a [consistent prefix](../docs/internals/copies.md#the-consistent-prefix) is deleted for a drain, its age or a full file system only after the controller or a member has confirmed that its volume is available.
+
+- **Block versions.** A store lists whole chunks for trims, and for changes from before its last restart.

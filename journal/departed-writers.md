@@ -111,3 +111,8 @@ mirror would not do, because the id is cleared when a session ends.
 
 - A client without an id counts as one writer for its whole attachment. The read of its read-modify-write (`IoRequest.is_base_read`)
   therefore waits whenever the peer may hold a write that the primary lacks.
+- If the controllers fail before a client that has not written yet reaches a restarted or new primary, its first write waits for a controller. An idle agent reaches that primary within 8 s.
+
+- **A writer's id.** The end of the session clears the id. So do a rejoin, a cutover, and the writer's next session if no write is outstanding.
+- **Forwarded writes.** A primary that has [forwarded](../docs/internals/replication.md#writes) writes without logging them knows their blocks, so only reads of those blocks wait.
+- **Writer numbers.** An agent derives its lock id from its state directory's lock and the host's boot id. Copies and rejoins pass the writer number on.

@@ -41,3 +41,9 @@ Asking the API whether each volume is healthy was rejected: a former member can 
 of a block of a healthy volume, and a damaged disk cannot list its volumes at all. The running server
 already has the one rule for deleting a replica, so `disk erase` accepts only a disk that is empty, and
 anything else takes `--force`.
+
+## Details and rare cases
+
+- The region's and the zone's ids begin as hashes of the public keys of the CAs `region` and `ZONE.servers`. A certificate that states no ids implies those.
+- A node is known by its id alone. The order of `data_path` and a shard's position on its disk select only its port.
+- `disk erase` counts a standby or another copy as a replica only if it has a consistent prefix.

@@ -80,3 +80,18 @@ on tmpfs, no reporting servers and a heavily loaded machine.
 - The members that store a segmented volume's change are those of its first segment. A create waits for every segment.
 - A shard holds up to 128 KiB of hints. If a hint's server goes down, another takes it. A tombstone is also kept as a hint while a server that may have the replica is down.
 - The controller sees a clean stop, and normally a crash. It can miss the crash of a server that has only just registered.
+- A volume that only the backup knows may have been purged, because its servers keep only the latest 1,024 tombstones.
+- After a rebuild, a disk that was rolled back to a time after the backup is noticed only by its peer or its client.
+- A pending promotion completes if the backup or a server had recorded it.
+- An attachment ends if one member is missing and the other has restarted, because the missing member may have stored a detach.
+- A group snapshot is `incomplete` until the servers of all its volumes have reported, and `delete-group` does not reach the missing parts meanwhile.
+
+A hint is dropped once both members have the change. These are the results of a call while a member is away:
+
+| Situation | A create or a detach | Other changes |
+|---|---|---|
+| One member and another server are up | Succeeds | Succeed |
+| No member is up, and two other servers are | `pending` | Succeed if a member has stopped, and are `pending` otherwise |
+| Only one member is up, or no other server has room for a hint | `pending`, unless the other member's disk was replaced or removed. The host of a pending detach is fenced | `pending`, with the same exception |
+
+A member has stopped if the controller saw its process exit, if its server has a new disk, or if it was removed by force. A silent server may only be cut off, so it does not count.

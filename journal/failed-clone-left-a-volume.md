@@ -12,8 +12,12 @@ A rebuild of etcd at first cleared the state, because the backup may precede the
 
 The simulator then found that a repeated create was told that its volume had been created and deleted. It now gets the cause of the failure.
 
-**Still open.** This is an argument, and nothing was built for it. The create of a clone may have failed, or it may have succeeded and its servers have returned with older disks, or below level 3 have stored no outcome.
+**Still open.** The create of a clone may have failed, or it may have succeeded and its servers have returned with older disks, or below level 3 have stored no outcome.
 The reports are then the same, as in `FailedCloneIsExpectedToRemainIfAMemberHasRestartedToo` and `CreatedCloneIsKeptIfOldDisksShowItAsUnfinished`. A purge would delete a created volume in the second case, which is worse than leaving an unusable one in the first.
+
+**Attempt.** I let the rebuild keep the state if at least one member has not restarted. The expected failure then passed. But a create succeeds once one member and the holder of a hint have stored its end.
+With an old disk on that member, only the hint saved the created clone. Without the hint it was purged, in `CreatedCloneIsKeptIfTheOnlyMemberThatStoredItsEndHasAnOldDisk`.
+The fault model permits that loss of a third server, so the change was dropped. Making the create wait for both members would let one failed server block it.
 
 **Cost.** One more write to etcd for each clone. Below level 3, and after a rebuild during the create in which a member had restarted or was lost, the volume stays and the error says to delete it.
 

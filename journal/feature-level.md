@@ -22,3 +22,7 @@ A term's id now carries its program's level, and a standby replaces a leader bel
 
 An empty etcd starts at the newest level. `etcd restore --without-backup` starts at level 1 instead, and the
 rebuild raises it to the level that the servers have stored.
+
+## Older API instances
+
+The controller refuses an API instance of 0.2.0. It cannot recognize one of 0.3.0, which is unsupported all the same.

@@ -32,6 +32,10 @@ An unreadable data block of the last batch also affected all replicas, because i
 - The header is lost, and the records fill more than one block. Recovery could search for the trailer, but a torn attempt at the same batch may have left one there that names other replicas.
 - The batch changes more than 40 replicas. The record of the loss must replace the header in one atomic sector write.
 
+**Attempt.** For a batch without a usable trailer, I let recovery name only the replicas that the replayed batches had changed. Two of the store's three expected failures then passed.
+But the lost batch may hold the first write to a replica since the checkpoint. That replica lost an acknowledged write and still counted as intact, so
+`NoDamagedRangeOfTheLastTwoBatchesLosesAWriteSilently` and three other tests failed. The following options were not built.
+
 | Option | Why not |
 |---|---|
 | A trailer in a block of its own | A write of 4 KiB would log 12 KiB instead of 8, and a commit 8 instead of 4. The largest write and the end of its generation would no longer fit the log areas of small disks that are already formatted |

@@ -41,4 +41,17 @@ A chunk with a bad block is sent whole, with its zeros. All of it needs feature 
 **The simulator met the remaining wait** in a `tiny` zone of three servers, as `stuck_tenant`. One member was lost for good, and a promotion of the other had made two former members on the third server kept copies.
 The first re-mirror's image took 2.25 of that server's 8 MiB, and left 1 MiB where the second needed 2. No rule can end that wait without deleting a kept copy.
 A sweep with promotions and lost servers then found a variant, with the reason `no_space`, in which the images of two other volumes had filled the only target.
-The simulated operator added servers only in the scales that are full by design. It now also does so in these states, which it reads from the disks, so that a wrong reason from placement still fails the run.
+The simulated operator added servers only in the scales that are full by design. It then also did so in these states, which it read from the disks, so that a wrong reason from placement still failed the run.
+That also ended shortages which kept copies had not caused, because it counted their sizes and not their bytes, and took evictable copies for used space. It now discards the kept copies of targets that lack the space after all evictions, and adds none.
+Any other shortage therefore remains and fails the run. None of 1,800 scripted seeds reached this state, so `ZoneOperatorTest` builds it.
+
+## A target that had physical room
+
+With [credits](credits.md), a waiting writer's copy could exceed the provisioned limit of any target but this one, because an image and the chunks that it pins count as provisioned.
+A unit test showed the wait on a disk whose other member had written nothing. Placement now chooses such a holder after all other targets if it has physical room, and the target repeats a refused allocation without the limit.
+The disk is then overcommitted like any other. `FullyProvisionedTargetTest` covers the target. The process test of the reason `kept_copy` then failed because its write succeeded, and now fills the disk physically.
+
+What remains is a limit. On a physically full target, only the deletion of a kept copy would end the wait.
+
+After the cutover, an image pins by the rule for snapshots, so writes wait on a disk that is 98% provisioned and not overcommitted. Exempting those pins was not attempted.
+A pin credit beyond the limit would also have to be restored beyond it after a restart, or the member could not rejoin.

@@ -21,6 +21,8 @@ Only the chosen ones were built.
 | Restores | All volumes stay unattachable until all are verified | One restore after another | An interrupted one would leave a usable volume without its peers, and could not be repeated |
 
 A revert is one call to each volume after a common check, so it is not atomic. Making it so needs the segments' check and their attribute across volumes, and was left out.
+The check first read the committed records while a part's deletion was in flight, as from a schedule's retention. The other volumes then reverted, and the revert could not be repeated.
+It now waits until no volume of the group is changing, as a create does.
 
 The merged state machine costs a single volume no further commit: it records its outcome and decides in the same one. A pending snapshot of 0.4.0 has no size in
 its label, so it is cut again under a new id, which needed no compatibility code.
@@ -57,3 +59,14 @@ The simulator rarely splits the commits of one decision, so `SnapshotGroupTest` 
 A group can take a few seconds longer if one of its volumes has been idle since its attach or its last failover, because a client without a session does not hear of the snapshot.
 
 A repeated `delete-group` normally succeeds. After a change of the controller's leader, it may instead report that the group does not exist.
+
+**A controller that fails during a group's change.**
+
+If the controller fails
+after etcd has committed the change of only some volumes, the next leader applies the first rule that fits:
+
+| It finds | It does |
+|---|---|
+| A volume that lists the snapshot | Lists it in the others too |
+| A volume without the pending snapshot | Cancels it in the others |
+| Different attempts | Starts a new one |

@@ -76,3 +76,11 @@ unverified tenant name would be cheaper, but would let anyone fill another tenan
 - A mirror cannot hold back a write, because other volumes' writes follow on the same link. It counts the write against its own window. If
   it has an active light volume, or one of several tenants has over 8 MiB there, its acknowledgements make the primary hold that tenant to
   the measured window.
+
+**Windows, stalls and mirrors.**
+
+- **The measured window** lies between 160 KiB and 8 MiB. It grows while the latency stays within 1.75 times the recent lowest, and returns to the minimum every 2 s to
+  measure again. Under this window a large write enters the log in pieces of 256 KiB.
+- **A stalled volume** has completed nothing for 50 ms or four times the usual latency. It stops counting against the window, and starts nothing more until it completes a request.
+- **A standby's passes** slow down when the tenants' mean latency rises by more than a quarter, but not below 8 MiB/s of cost. A [stream](../docs/internals/copies.md#streams) does not yield.
+- **A mirror** cannot hold back a write, because other volumes' writes follow on the same link. Its acknowledgements make the primary hold that tenant to the measured window instead.

@@ -67,3 +67,33 @@ mutation silently. `log_damage_test.cc` goes through the bytes and sectors of on
   else says which chunks it described, and they would read as zeros. Only `volume export` does that. Instead, a
   checkpoint copies both to the slots that it has just made unused. That takes no space and no format change,
   and costs one more block for each merged table page and a second write of the manifest.
+
+## Details and rare cases
+
+**The sector table and the trailer.**
+
+An invalid last batch is either **torn**, and so was never acknowledged, or **damaged**. A power loss
+leaves each 512-byte sector with its old or its new content, so every batch begins with a **sector
+table**: the checksum of each sector that it overwrites, and of the sector in which the next batch will
+begin. A sector whose new content differs from the old by at most one bit has no entry. The last sector before a batch's
+data blocks is a **trailer**, which names the replicas that the batch changes, and repeats the offset and the old checksum of the next batch's first sector.
+A batch that changes more than 40 replicas has none. Without the header, recovery looks for the trailer only in the first block.
+
+| After the last valid batch | Conclusion |
+|---|---|
+| The sector that this batch's table describes | The log ends here |
+| The next header, and a sector that still has its old content | Torn. The header is erased |
+| The next header and its records, with at most one flipped bit in each | Damaged. The replicas that the records change may have lost writes |
+| Anything else that has the next batch's trailer | Damaged. The replicas that the trailer names may have lost writes |
+| Anything else | Damaged. All replicas may have lost writes |
+
+Damage may have destroyed a later batch too. All replicas are therefore affected unless the sector in which that one would begin
+has its old content and the log has no later trailer. They also are if the damaged batch changes more than 40.
+
+One atomic sector write replaces a damaged batch's header with a record of the loss, which the store
+reports until the server has marked those replicas as
+[unverified](../docs/internals/replication.md#restarts-and-old-disks). A disk that acknowledges a write and then drops it
+leaves old content too, and no format can tell that from a tear. A block that reads as zeros counts as old
+only if all of its sectors were zeros before.
+
+- **Damage to both copies.** The superblock, the manifest and the table pages are in memory, so damage to both of their copies has an effect only if the server stops before a scrub and a checkpoint have replaced them.

@@ -132,3 +132,10 @@ in the two series, but in the second it was also 16% higher without an overlay. 
 requests, so its pauses were halved.
 
 The kernel's idle I/O priority was not tried: NVMe drives have no scheduler by default, and a checkpoint that starves blocks the log.
+
+## Details and rare cases
+
+- **The rule.** A block in a run is written three times, and one in place twice but with a request of its own. The store decides by the disk's
+  **request cost**: the time of a scattered write request, in blocks of a large one. It measures that twice a second under deep queues. The cost lies between 0 and 32, starts at 16, and is 0 on tmpfs.
+  Consecutive blocks go to the run if that is cheaper even with the later merge. With a large overlay, this holds for up to 2 blocks at a cost of 5, and up to 7 at a cost of 16.
+  Blocks also go there in a burst, and if they were written recently and so will probably be overwritten before a merge.

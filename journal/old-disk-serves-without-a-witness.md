@@ -75,3 +75,7 @@ the removal of a server that is lost for good if a peer waits for it.
 - A replica is proven if it is created for a volume that was never attached or is newer than the node's first registration.
 - A replica is suspect if the disk's mark (incarnation, log position) is lower than one that the controller has seen; a client or the peer knows of an
   acknowledged write that it lacks, or a copy of a committed one; or a member has to create its replica after a cutover or a rebuild of etcd.
+
+- **An unproven replica.** A presumed replica without a witness is **unproven**. It stores detaches, and serves nobody. `volume explain`, `status` and
+  [BulkheadServerAwaited](../docs/operating/runbooks.md#bulkheadserverawaited) name the server to start. The replica also serves once its peer is stale, has a new disk or was removed by force. It then
+  has no [proof](../docs/operating/former-members.md#history), so a peer that returns after all keeps its later writes.

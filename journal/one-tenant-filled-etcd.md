@@ -33,3 +33,6 @@ about once a minute, and gets a snapshot less often. A label that only later seg
   most are refused first.
 - The controller runs calls for 10 ms at a time and then attends to its leases. Calls that have to wait are taken from the tenants in turn.
   Placement limits the cost of each tenant's status requests, such as `volume explain`, apart from the operator's.
+
+- **The shared rate.** A change rewrites the record of each segment, and each record lists the volume's snapshots. All tenants together may write 4 MiB/s after a burst of 512 MiB, which they share
+  equally, so those that write most are refused first. Calls that have to wait are taken from the tenants in turn.

@@ -72,10 +72,10 @@ Cells are medians (ranges) of three alternating runs. "Before" is this commit wi
 **Both targets are missed.** The gains of reads at depth 1 on tmpfs, and of pgbench with one client, are within the noise. pgbench ran its `simple-update` script for 3 s on ext4, through nbdfuse and a loop device.
 
 The last row may be a loss. A repetition on a machine with a load average above 100 gave 267 (263-307) commits a second for 0.4.0, 258 (239-271) before these changes and 274 (259-280) with them. The p99 was 94 (90-106),
-99 (96-127) and 116 (108-120) ms. The members' flushes now begin one hop apart, so one disk that serves both may merge fewer of them. That was not traced, and separate disks were not measured.
+99 (96-127) and 116 (108-120) ms. The members' flushes now begin one hop apart, so one disk that serves both may merge fewer of them. A later series on an idle machine [showed no loss](runs-0.5.0.md#single-requests). Separate disks were not measured.
 
 **What is left.** In one profile of the agent and the servers on the loaded machine, the kernel took 60% of a write and 67% of a read. Sleeping and waking (`schedule`) took 20 and 27%, sends 14 and 16%, and Bulkhead's own code 21 and 14%.
-Each remaining wakeup delivers a message that the protocol needs. Sending a read before its check, and a confirmation together with the flush's answer on fast disks, were not tried.
+Each remaining wakeup delivers a message that the protocol needs. Sending a read before its check, and a confirmation together with the flush's answer on fast disks, [were tried later](missed-speed-targets.md#single-requests).
 
 **What was added since 0.4.0.** The expected 1.1 times did not show at depth 1: writes were at 0.97 and reads at 1.06, both within the noise. An overwrite sends no request for credit.
 Without the standby, "before" took 626 (588-690) and 342 (331-409) us, so a stream costs a write up to a tenth. Writes at depth 4 were 1.16 times as slow, which was not traced.
@@ -98,6 +98,19 @@ slow disk. The primary counted neither answer as progress, took the mirror for s
   round trip. If the pairing ends first, the primary sequences them again after the rejoin or the cutover.
 - The primary leaves a proof to the client only while it is in that pairing itself.
 
+- **Forwarded writes.** From feature level 4, the primary **forwards** up to 32 writes and 256 KiB ahead of the mirror's confirmation, so a write takes one round trip. Trims and the first
+  write to a chunk that a snapshot shares wait for the confirmation instead.
+
+**The three proofs of a read.**
+
+| Proof | When it is used | Cost |
+|---|---|---|
+| The mirror's **confirmation** of the epoch and the attachment | While the pair is in sync | One round trip during the disk read, which concurrent reads share |
+| The mirror's answer to the client itself | From feature level 4, with at most four requests in flight, for one read of up to 128 KiB at a time | None, because the client asks both members at once |
+| A lease from the controller | By a lone primary, and after 50 ms without the mirror's answer | A node gets at most 150 a second, each for all its waiting reads |
+
+If the mirror refuses the client, or is 5 ms later than the primary, the client sends the read again for the primary to prove.
+
 ## A tester's find
 
 Only a pairing cleared the ranges of forwarded writes. After a cutover whose new mirror died before it paired, or a promotion of the former primary, reads of those blocks waited for a new pair although
@@ -106,5 +119,10 @@ the write was settled. Both now clear the ranges. The tester's two probes failed
 ## The control of `link-cut`
 
 That scenario drops large packets just before its cut, which used to leave writes on the primary alone for a catch-up. A small write is now logged nowhere if the mirror never receives it, so the control with a faulty
-catch-up passed the scenario. The control now also injects `log_write_under_lease`, which restores that state. The scenario itself exercises a catch-up only by chance, for writes above 256 KiB; the simulator still
-catches the faulty catch-up alone. Larger writes at the mark would restore that coverage, and have not been tried.
+catch-up passed the scenario. For a time the control also injected `log_write_under_lease`, and the scenario itself reached a catch-up only by chance.
+Sixteen writers now write 260 KiB at the mark, which the primary logs before the mirror has them. The control again injects only the faulty catch-up, and found 14 volumes with different replicas.
+
+## The check of a client's proof
+
+`superseded_read` watches the servers' answers, so it passed a client that accepts an unproven reply. `unproven_read` watches the client: its host must have received a whole proof between a read's start and its completion.
+That needs no failover, so `skip_mirror_proof` fails it in the first seed. It compares times and not requests, so another read's proof can hide one case, but not a run's.

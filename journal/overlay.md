@@ -188,3 +188,8 @@ None was kept. The congestion control is the host's setting.
 - Reading a range with a full overlay takes a request for each chunk and up to one for each block in a run. A sequential reader of 512 KiB
   or more needs a fifth of those or fewer, because the store reads its runs ahead: by twice its outstanding bytes, up to 16 MiB, for up to
   four readers.
+
+- **When a store merges.** An idle store merges until the overlay is empty, and one that receives up to about 430 blocks a second writes in place. A busier one merges nothing until the overlay reaches 85% of its **target**,
+  and then up to three blocks for each new one.
+  The target is half of the spare extents, which the overlay has even on a full disk, plus the unprovisioned space or a quarter of the unwritten space, whichever is more. It is at
+  most half of the stored data (64 MiB for a store with little), and 3.7 million blocks or rows. The overlay only borrows the space of rows: each checkpoint leaves enough free extents for the next generation.

@@ -35,3 +35,7 @@ each such update, so the loosened check reported the same ones.
 
 Once standbys replaced lost members within two seconds, the only listing of `domain-loss` came when every volume had moved, so its check of P3 covered none. `random-faults` had the same weakness. Both now also list the
 volumes every 0.1 s during the first 2 s. One run of each at the small size then checked 69 and 33 volumes. The figures of `domain-loss` from before that have no check of P3.
+
+A scenario that loses servers now fails if the check covered no volume. `gray-failure` and `placement-outage` also got the early listings; the second had covered two volumes.
+On separate machines, one listing of 13,320 volumes takes longer than all promotions. The check there now also takes the event of each cutover as the end of the time with one copy, and counts a volume only if it submitted a write before that.
+It then covered all 8,804 affected volumes of a run. The events come from the controller, so they are less independent than a read of etcd.

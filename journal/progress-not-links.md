@@ -46,3 +46,14 @@ Real processes in network namespaces, on a busy machine, one run each:
 - An outage of a pair lasts until it is in sync again. Only its first reconnection gives a rejoin 1 s in which no copy runs.
 - A very slow path to the primary also causes a takeover: data has queued on it for 2 s, and a 64 KiB ping reaches the mirror within 50 ms
   and at least eight times as fast. A host whose own link is full fails that test.
+
+**Takeovers and reports of a stall.**
+
+- **The members** learn the writer's whole wait from the client, and report it to placement.
+- **The mirror takes over** when the client has had no reply for 0.7 s, and the primary does not answer its pings either. The client asks for that with a
+  message larger than any MTU, so it reaches only a mirror that writes would reach. It waits up to 5 s while its host's link is congested.
+- **A very slow path** to the primary also causes a takeover, if data has queued on it for 2 s and the path to the mirror is eight times as fast.
+- **The roles do not flap.** After a takeover that brings no reply, the client waits seven times as long. Maintenance and rebalancing do not swap the roles back
+  for 60 s, which doubles with repeated takeovers, up to an hour.
+- **The controller** hears of a stall from the client within about 3 s, even if both members are down. `status` counts the volume as `STALLED`, and `volume explain` and the
+  client's log describe the wait. The volume is `degraded`, unless it may be waiting for its own I/O limits.

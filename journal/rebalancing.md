@@ -36,3 +36,9 @@ The first version copied 82 GiB to fill a new server with 54. A copy that waits 
 looked empty again, was overfilled and then gave volumes back. Moves under way are now counted from the queue.
 
 Making room for another move can still bring two members into one domain (4 of 10,000 seeds). That is intended, because such moves are urgent, and the spread is repaired afterwards.
+
+## Details and rare cases
+
+- **The conditions of a move.** A replica moves from one disk to another if their utilization differs by more than 15%, the move narrows that gap, and the target ends less full than the source was.
+  The target must keep 5% free for snapshots. Idle mirrors move first, and clones last, because a moved clone no longer shares blocks with its snapshot.
+  If the largest volume exceeds a server's average free space, rebalancing also keeps room for it on three servers in different racks. That may take up to half of the zone's free space.

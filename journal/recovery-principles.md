@@ -79,3 +79,23 @@ during a wait.
 - The evacuation of a slow server does not fill a disk that far, but creates, drains and re-mirrors can.
 - None starts in the space of the members' credits.
 - If the bandwidth for standbys is short, each busy one first gets the rate of its volume's writes, and only then a reserve for bursts.
+
+- **A volume that may crash its servers.** If four of a volume's earlier servers are all still down, its own requests may be crashing them. Each further copy of that volume then waits 60 s.
+- **The background class.** Pairs that share a failure domain move, and rebalancing starts, after 60 s without a degraded volume. Standbys leave half of the class's rate to moves that have started.
+  Writers leave the exposed class 10% of the budget and of each link.
+- **Aging.** Three minutes of waiting halve a volume's apparent size.
+- **Impaired servers.** A server is impaired while it is silent or most of its links have failed. The member with fewer failed links is the
+  source, and healthy servers are preferred as targets. A copy from or to an impaired server runs at a negligible rate, as a probe, until the target answers.
+- **Slow servers.** A disk is slow when operations wait over 100 ms longer than its work would take at 200 operations or 20 MB a second. A server is also slow
+  when two peers report long waits that its load does not explain. If over a tenth of the servers look slow, and more than one, the zone is overloaded and none is moved.
+  A mirror is replaced like a lost one once it reports a hung disk and has answered no write for 3 s.
+
+**Reconnection.**
+
+A link between two servers is suspected after 0.5 s of silence. When two of its links have failed, a server probes all of them. What happens after 1.5 s depends on who waits:
+
+| Link | During the outage | After the heal |
+|---|---|---|
+| With a waiting writer | Closed. A server's links of this kind share about 8 connection attempts a second | The first link that recovers retries the others at once, and they resume their TLS sessions |
+| Idle, while others have failed too | Stays open, and the kernel retransmits once a second | Resumes within 1 s, without a handshake or a rejoin |
+| Any other, and every idle link before Linux 6.15 | Closed. Retries within 0.5 s, and more slowly beyond 15 failed links | Reconnects at the next retry, or when the peer does |

@@ -53,3 +53,6 @@ last second. Having servers repeat their earlier counters to the next placement 
 - The controller also replaces a placement leader that runs but has heard no server for 6 s, while servers do reach the controller. It
   replaces one that fewer than half of them reach after about 20 s, unless that leader lags. They keep probing placement, which takes over
   again once half of them have reached it for 2 s.
+
+- **The takeover.** If servers reach the controller, it replaces a placement leader that has heard none of them for 6 s, or fewer than half for about 20 s, unless that leader [lags](../docs/internals/controller.md#leadership).
+  It grants nothing before a placement service has run once and stored its budget.

@@ -38,3 +38,9 @@ Placement replaced a volume's reservation with the next resize's, although no re
 They now add up. That cannot be enough, since they are soft state of one leader and expire after 5 s. Storing
 them in etcd would add a write to each create. The controller already has every committed size, so it makes
 the final check, in the whole extents that a store allocates.
+
+## Details and rare cases
+
+- **Standing rates.** Under the default budget a server's standing rate is
+  0.5% of its bandwidth. Under a smaller one, the standing rates take 2.6% of the budget, or whatever a copy limit leaves, and a server that needs more asks for a grant. Those grants take up to three quarters of the budget.
+  A budget below about 75 KiB/s for each shard leaves no standing rate, and rejoin then waits while placement is down.

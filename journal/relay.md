@@ -80,3 +80,36 @@ not known how much was really sent twice.
   does not deliver them within 1.5 s, and a client that has been paused for 2 s closes its streams without forwarding anything.
 - A member also takes catch-up only from its present channel, and the primary closes a stream that it leaves.
 - Each stream has its own TLS session, which resumes that of the direct link.
+
+**Late bytes and the budget.**
+
+A stalled link or client may forward bytes late, in a second for which they were not charged. Three rules keep those within the budget:
+
+- A node reduces its rate by the most that was unacknowledged in the last second.
+- It has no more unacknowledged bytes than its standing rate sends in a second. That is about 300 KB of data at 1 Gbit/s.
+- The unacknowledged bytes of a closed stream count for 6 s more. By then they have arrived or are gone.
+
+- **Resources and a small benchmark.** A client has one relay connection to each node, which its volumes share and no tenant request uses. At most 2 MiB of a stream are in flight in each direction.
+  `python3 -m bench.link_cut`, as root with `PYTHONPATH=tests`, cuts the link under a volume of 512 MiB. On a busy 32-core machine with data on tmpfs, a writer of 4 KiB blocks stalls for 0.52 s. One of 16 MiB requests
+  stalls for at most 1.1 s, and continues at 89 to 143 MiB/s.
+
+## A link cut with more compute hosts
+
+**The question for separate machines.** `link-cut` missed its target on the stand-in, which had no idle processor, and on separate machines whose clients each opened relays for 625 volumes on one thread.
+Does the current version meet p99 3 s and maximum 5 s under 40,000 volumes when neither the servers' nor the clients' processors are saturated beforehand? That takes more cores than one machine has:
+25 machines for the 1,000 servers, as before, and three times as many compute hosts.
+
+**The run,** once, with 0db2700d. The 25 five-core machines were 61% busy at the median before the cut, and 48 two-core machines applied 15,000 IOPS to 9,984 of 40,032 volumes. Every volume stored 32 KiB and had a standby.
+All links were down within 0.6 s, for a minute.
+
+| Write stall, s | p50 | p99 | Maximum |
+|---|---|---|---|
+| The 15 s before the cut | Under 0.1 | 0.63 | 1.3 |
+| **The cut and the 20 s after the heal** | **0.75** | **2.6** | **5.2** |
+| ... its first 15 s | 0.71 | 2.5 | 3.6 |
+| ... the rest of the cut | 0.13 | 0.60 | 1.5 |
+| ... after the heal | 0.24 | 2.0 | 5.2 |
+
+The p99 meets its target, and the maximum misses it by 0.15 s. It came after the heal, when 40,000 standbys resume, and on one compute host; the other 47 had at most 3.6 s. It was not traced, and no code was changed for it.
+No read was wrong, and reads stalled for at most 1.8 s. Nothing was copied from the fourth second of the cut until the heal. Placement evacuated 11 servers as slow before the cut and 7 after it. The replicas were not compared, and the traffic was not metered.
+Both the version and the number of compute hosts differ from the run with 6.1 and 7.2 s, so this run does not show what each gains.

@@ -106,3 +106,6 @@ the scripted case instead.
   pass, and its peer reports the pair as degraded, so that a copy replaces it. A resize takes effect only after both members have reserved
   the space, so this state needs an old disk, or a resize by 0.2.0.
 - A volume's limits on outstanding bytes and on I/O rates carry over from one session to the next.
+
+- **The timeout of a seal.** If a sealed member's candidate is lost or takes 10 s, it proposes
+  unchanged members (`UNSEAL`). That timeout doubles with each seal of the same copy, up to 80 s.

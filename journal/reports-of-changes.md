@@ -97,3 +97,16 @@ That is 1.2 kB for each deleted volume, about what a live record takes. A delete
 - Above 250,000 entries in a zone, the interval grows so that placement receives at most 50,000 such updates a second.
 - While placement is more than 0.4 s behind, a server sends only its two periodic reports a second. A server leaves a leader that is silent
   for 2 s, so a leader with a backlog repeats its last answers.
+
+**The delays of reports.**
+
+| What changes | When placement hears of it |
+|---|---|
+| A degraded replica, a candidate, the progress of a copy, or the start of a stream's lag | In the next report |
+| The inventory of members, cached copies and kept copies | Within about a second, or 3 s while the server has 32 or more degraded replicas |
+| Stored bytes, write counts and a current standby's lag | Within 5 s, or later in a zone of more than 250,000 entries |
+
+A new leader asks for full reports, from at most 64 servers at a time. A leader with a backlog extends no grant, so all copies pause while reports wait longer than a grant's term.
+When a server's session ends, its volumes keep their positions in the queue for 5 s.
+
+- **The totals of bytes.** `copied_bytes_total` and `rejoin_bytes_total` add up what the zone's servers report as sent. They survive restarts, but each change of leader omits the last second and what is sent before the first report to the new one.

@@ -88,7 +88,7 @@ Only forbidding their deletion would have been as safe, but the wait would have 
 
 - A complete copy whose cutover did not commit is kept like a former member, unless a new attempt continues it. A disk that went back to such a copy gives `other_history`.
 - The writer can supply a source's proof after the cutover. A proof does not count for a former member that has logged writes under a higher writer number than the source knew.
-- Without a bad block's checksum, only versions show that a former member's block is the latest one. They cannot if its chunk was written since that member left, or if another copy was promoted.
+- Without a bad block's checksum, only versions show that a former member's block is the latest one. They cannot if its chunk was written since that member left, or if a promotion replaced it.
   A checksum is missing after damage to both copies of its page, in an error marker that 0.4.0 stored, and in a block from 0.2.0 or 0.3.0 that no scrub has read yet.
 - A standby that is kept for an unavailable volume loses its space to another volume's write only after all other standbys. It has no consistent prefix during the delta that follows the loss of the first member.
 
@@ -101,3 +101,15 @@ Only forbidding their deletion would have been as safe, but the wait would have 
 - A former member that waits only for the members' audits is no target of last resort. A re-mirror or a move returns to it with a delta.
 - If only the source's peer may need the data, a wait for space also ends when that peer gets a new disk or is removed by force. That does not hold for a copy with snapshots, because the source alone may not have them intact.
 - A target that holds the last copy of one of the volume's snapshots needs room for both, or else the source fetches the snapshot first.
+- Any target retains an image before an error marker replaces an intact block that may be current.
+- Below feature level 4, a full mirror with an image may leave its pair over a write that the image would pin.
+- A primary of 0.4.0 cannot read a block that only an image on its mirror holds, if an unacknowledged write to that block was lost too. The image is kept, and the block is repaired once that server is upgraded.
+
+**Reasons and promotions.**
+
+- With `later_writes`, a writer that reconnects can prove that the write was never acknowledged. Both members become stale if the former member had committed the write and nobody has such proof.
+- `other_history` also follows when a server was away for more than 24 cutovers.
+- After a promotion, old standbys are copied again, and a pending revert applies to the promoted copy.
+
+- **An image in the store.** A [retained image](../docs/operating/former-members.md#retained-images) is a read-only clone of a snapshot that one log record creates and deletes. That record also gives it the
+  replica's sequence numbers, uncommitted writes and marks, and its versions are the snapshot's. It counts 1 MiB like an unreserved replica, but has no rows of its own and is never evicted.

@@ -23,3 +23,11 @@ durable. The row collector paces itself by checkpoints, which cannot finish on a
 
 Discarding a free extent is as safe as reusing it, and the crash test discards on half of its seeds. The effect
 of discards on the latency of a real drive has not been measured.
+
+## Details and rare cases
+
+- **Rates, and a full file system.** A shard
+  discards at most 320 MiB a second, and goes through all of its free extents once after each start. The log
+  and the metadata areas are never discarded.
+  On a full file system, the record of a deletion may itself wait for space, so the store discards the extents first. That is safe at once for a volume that was deleted for good. Any other replica, such as
+  a cached copy, is first named in the superblock, which needs no free space, and a restart then completes the deletion. The superblock names up to 48 replicas, and never one with clones.

@@ -19,4 +19,14 @@
 **What still takes the space.** Writes, re-mirrors and fetches, on purpose: they keep live volumes available. The free space that decides whether reverts may overlap is up to 0.5 s old.
 
 **Tests.** `test_revert_gets_the_space_that_it_has_purged`, which was an expected failure, and `ConcurrentRevertTest`.
-`ServerSnapshotTest.CopyIsExpectedToTakeTheSpaceThatWasPurgedForARevert` is the expected failure for what remains.
+
+## Moves
+
+A move took that space too, although it can wait. A node now reports what the reverts that it has refused in the last 20 s would pin. Placement starts no move on that disk if the reverts fit without it and not beside it.
+Moves that a writer needs are exempt. A revert that does not fit anyway holds back nothing, so it cannot block a drain.
+
+A refusal by the target was the other option. It would have covered only the revert's own shard, because the shards share no such figure.
+
+A create has no such protection. Its purge also frees what the queued copies lack, and the manual states the rest as a limit.
+
+`RevertThatLacksSpaceIsReportedUntilItSucceedsOrIsNotRepeated` and `MoveLeavesTheSpaceThatARefusedRevertNeeds` replace an expected failure that granted the move by hand. No test runs the server and placement together for this.

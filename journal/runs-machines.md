@@ -129,7 +129,7 @@ The cost of standbys on separate disks comes from two clusters with the same loa
 
 An earlier run had 70% written, and only one core for each machine with a load. Those machines were saturated, and placement issued 49 verdicts on slow servers in 15 minutes. The evacuations starved the streams,
 and provisioned most other disks to exactly their capacity, which evicted their standbys. Only 3,561 were current when the domain was lost, and 6,100 of 8,489 writers waited for its return after 30 s.
-Thirty-five volumes had both replicas in that domain. No read was wrong, and no write was acknowledged with one copy. Evacuations now leave the streams and the standbys what they need, but that run has not been repeated.
+Thirty-five volumes had both replicas in that domain. No read was wrong, and no write was acknowledged with one copy. Evacuations now leave the streams and the standbys what they need, and [two later runs](where-the-time-goes.md#the-third-run) missed only for 2% of the writers.
 
 ## A link cut under 40,000 volumes
 

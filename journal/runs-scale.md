@@ -61,6 +61,19 @@ Each ran once, with 1,000 server processes on one 32-core machine beside other w
 | `power-blip-with-losses` | The write stall from the return of power was 7.3 s at the median, 17.0 s at p99 and 17.5 s at most. No volume needed an operator |
 | `link-cut` | The write stall was 5.7 s at the median, **11.7 s** at p99 and **14.1 s** at most. No processor was idle even before the cut, and the relays then carried about 60% of the offered writes |
 
+### With nothing else running
+
+Each scenario ran once at 132b1fcc, and passed its checks. The idle cluster of 1,000 servers used **3.9 to 4.5 cores** against a target of 2, and its largest server **32 MiB** against 24.
+
+| Scenario | Result | Unaffected volumes: longest stall; write p99 over the quiet one | Healthy zones' API p99 |
+|---|---|---|---|
+| `domain-loss --fit-streams` | Write stall 4.5 s at p99 and 5.2 s at most. P3 held for 8,035 volumes, and no pair shared a domain afterwards | 0.76 s; **10** | 32 ms |
+| `power-blip-with-losses` | Write stall 16.6 s at p99, from the return of power | **1.24 s; 26** | 52 ms |
+| `placement-outage` | The first grant came 1.8 s after the restart, and the backlog was answered or shed after 1.7 s | 0.80 s; **4.4** | 51 ms |
+| `link-flap` | Write stall 1.01 s at p99 and 1.35 s at most, and 0.03% of the affected bytes were copied. At 0db2700d, beside compilers, it was **1.67** and 2.33 s | 0.26 s; **3.9** | 45 ms |
+| `sick-zone` | The sick zone's rejections took 0.69 s at p99. The final wait for abandoned copies timed out, which was not traced, but no replica was left on a disk | **1.46 s; 2.6** | 28 to 35 ms; beside compilers 99 to 125 ms |
+| `link-cut` | Write stall **6.9 s** at p99 and **8.3 s** at most, and **3.4 and 4.8 s** after the heal | 0.39 s; **146** | 88 ms |
+
 ## The region model
 
 ```sh
@@ -103,7 +116,7 @@ request backlog or racing recoveries. The [scenarios](../docs/internals/scenario
 ### The loss of a domain
 
 `sim/region/compare_policies.py domain-targets` runs these cases with 600 servers and three seeds, at 92% provisioned with a writer on every volume. A loss that standbys absorb takes two minutes of one core, and a flap twelve.
-The first two rows have the **worst figures of three seeds**, and each other row is one seed. The stalls include volumes that lost both members, which only the last row has.
+The first two rows have the **worst figures of three seeds**, and each other row is one seed. The stalls include volumes that lost both members, which only the last two rows have.
 The runs with 600 servers charge 40,000 commits a second. Those with 60 servers have 14,000 volumes and 4,000 commits a second.
 
 | Fault | Written | Servers | Stall p50, p99, maximum, s | Over 30 s | Still waiting after 300 s |
@@ -113,15 +126,27 @@ The runs with 600 servers charge 40,000 commits a second. Those with 60 servers 
 | | 70%, with `--warm-up 30` | 600 | 1.5, 3.3, **44** | Under 1% | 0 |
 | | 85% | 60 | 296, 300, 300 | 65% | 63% |
 | | 100% | 60 | 297, 300, 300 | 76% | 68% |
+| | 85% | 600 | 291, 300, 300 | 57% | 55% |
+| | 100% | 600 | 298, 300, 300 | 85% | 83% |
 | One domain with the leaders, for which the targets are 3 s higher | 50% and 70% | 600 | 2.8, 5.2, 5.4 | 0 | 0 |
 | One domain flaps | 50% | 600 | 1.5, 3.3, **28** | 0 | 0 |
 | One domain, without standbys | 50% | 60 | 111, 300, 300 | 72% | 28% |
 | One server, with a busy volume of 1 TB | 50% | 600 | 0.0, 1.0, 1.0 | 0 | 0 |
 | Its rack | 50% | 600 | 0.0, 1.2, 1.2 | 0 | 0 |
 | A random 30% of the servers | 50% | 60 | 1.7, 300, 300 | 27% | At least the 1,122 that lost both members |
+| | 50% | 600 | 1.8, 300, 300 | 29% | The 12,520 that lost both members, and 108 others |
 
-**The maxima of 44 and 28 s miss the target of 10 s.** In the first of those runs, six standbys were not current when the fault began, 30 s after the volumes were created. Neither is traced.
+**The maxima of 44 and 28 s missed the target of 10 s.**
+
+- **The 44 s are one volume of seed 2;** seed 1 has 6.0 s. I traced a stall of 6 s in that seed, not the longest. Its standby was current at the fault, and waited in the hold-down for the volume's first write. Meanwhile another volume was promoted
+  on the same full server from a cached copy. The model gives cached copies no space, so that promotion evicted two standbys, and their volumes needed whole copies. A real cached copy already occupies its space. The model was not changed for this.
+- **The 28 s were an error of the model.** A resumed copy sends the whole chunk of each missed write, which the model counts as five times the bytes. It applied that factor again at every resumption, also to bytes that were chunks already.
+  After a few flaps, the standbys of two volumes with 310 and 775 writes a second lacked all of their 42 and 50 GB. The model now converts each write once, and the same seed has 1.5, 3.4 and 3.8 s.
+
 At 70% written, `check-stop` forecasts 9 to 14 volumes without a target, although none of them waits.
+
+With 600 servers the budget moves at most 42 TB in 300 s, and the copy floors of a domain at 85% and 100% written are about 2,800 and 3,200 s. The copies moved 92% and **61%** of those 42 TB, and 99% after the loss of a random 30%.
+They used 91%, **83%** and 93% of the budget while work that could start waited. At the return, 51,255 and 37,606 volumes waited for space. The shortfall at 100% was not traced.
 
 A stall counts from a volume's first write after the fault, so a median can be below the time of detection.
 

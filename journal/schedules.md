@@ -28,6 +28,10 @@ last whole group while another's backups fail.
 **Wrong guess.** Counting over the group's present volumes looked sufficient. A tester deleted one volume, and the runs of the others then rotated out every whole group. Comparing a run's number of volumes with its
 holders would spare the runs from before a volume was added, but cannot tell a departed volume from a part that has failed or is being deleted. A group's mark now depends on its volumes, so any change leaves `keep` runs to the tenant.
 
+**Second wrong guess.** An undelete gave the group its former volumes and so its former mark. The next run, in which the undeleted volume lags behind the others, then rotated out the last consistent one, within a second
+with `--keep 1`. The mark now includes a count of each volume's undeletes. No existing state could replace that count: the runs in between show the gap, but the tenant may delete them, and the backups' retention does not see them.
+The count is only in etcd, whose loss changes the mark anyway. A volume that loses and regains its label does not lag, so that case needs no count.
+
 The same tester raised `keep` during a long backup, whose job then deleted by the earlier count. A job now checks the schedule's revision after its backup, and is repeated if that has changed.
 
 Two more finds: a group revert that one volume had refused could not be repeated, because the schedule had meanwhile deleted its snapshot. Marking all volumes until all have reverted would need a further commit and a way to clear
@@ -52,3 +56,8 @@ That scan would have taken about a quarter of a core in a full zone, so the paus
 ## Lateness after a change of leader
 
 After a change of the controller's leader, the age of a schedule's backups counts from its newest snapshot.
+
+## Details and rare cases
+
+- If a group returns to the same volumes through their labels alone, the schedule rotates its earlier runs again. After an undelete it keeps them.
+- Another API instance takes over a backup after 15 s of silence.

@@ -35,3 +35,7 @@ ahead of later writes anyway; with resets and agent cuts it fails 2 of 836. That
 Each segment of a snapshot opened its own TLS connection, and one pass over 1,024 segments left the agent with 958 descriptors. Sharing one
 connection for each node would need a shared window and timeout. A pool of idle connections leaves the failover logic as it is. With 1,024
 segments, the pass went from 2,500 to 333 ms, and an incremental backup from 3,020 to 1,037 ms (one run each).
+
+## Details and rare cases
+
+- **Two cuts that differ.** If a pair was written between the servers' two cuts, the client gets another attempt, with twice the time.

@@ -41,3 +41,10 @@ The crash test passed its 100 seeds, and failed 4 of 700 with bad blocks after r
 inheriting row stores zero markers, and these had the batch number 0. A checkpoint skips a block that a later *durable*
 batch overwrites, so it took the trim for durable, and a crash then lost both. The default is now "no batch", 1,200
 seeds pass, and CI runs 250, which include three of the four.
+
+## Details and rare cases
+
+- **Folding.** After a deletion, a background pass frees the rows that no image reads. Those that no image sees count as free at once, and
+  a write that needs a row takes one. Where the same images read two
+  rows of one chunk, it **folds** them: it logs the blocks of one row, whichever has fewer to move, into the other.
+  A block that six reads fail to return is moved as a bad block.

@@ -172,6 +172,8 @@ delivered the write, and without the fix the primary returns the old content.
 - A second rebuild may reuse the version of a first one that no server saw. A rebuilt record is
   compared with the servers' configs instead.
 - The network lacked TCP's keepalive, so a half-open connection held a candidate for good.
+- A cutover replaced a mirror with another node of the same server, and the removed node rightly kept a write that its restarted source lacked (seed 50148557 of 599e6f80).
+  The checker compared servers, so it saw no removal and reported leaked space. It now compares nodes, audits these cutovers too, and allows the copy only on the removed node.
 
 ## Review of these changes
 
@@ -252,3 +254,30 @@ taken back. That leaves about a fifth of a second of the node's former rate for 
 - Once the zone has recovered and passed its checks, the operator discards those copies. They must then go, and the volumes are read again.
   Finally, in runs with neither clones nor full servers, both members lose a block that a standby or a cached copy has, and a read must
   return it unless that copy is evicted first.
+
+**The scales.**
+
+| Scale | Purpose |
+|---|---|
+| `tiny`, `small` | Many events for little processor time. About half of the runs have these |
+| `full_servers` | Creates, resizes and copies compete for space |
+| `thin` | [Credits](../docs/operating/space.md#credits), with snapshots and clones |
+| `overcommitted`, `overcommitted_pools` | Re-mirrors exceed a disk's capacity, and the guests fill it |
+| `thin_provisioned`, `thin_provisioned_pools` | The same with an overcommit ratio of 2 |
+| `sparse`, `many_chunks`, `huge` | Mostly empty chunks, long lists of chunks and bad blocks, and offsets beyond 32 bits |
+| `segments`, `full_segments` | Volumes of up to five [segments](../docs/using/segments.md) |
+| `pools`, `small_pools` | Each server has two shards that share a [space pool](../docs/operating/disks.md#the-space-pool) |
+| `aged_pools` | Likewise, in a zone that idle and deleted volumes fill |
+
+`kScales` in `sim/system/simulation.cc` has their sizes and weights.
+
+- **The simulated operator.** A simulated operator does only what the manual asks for. It accepts a [rebuild](../docs/operating/etcd-recovery.md) once all servers have reported, forces the removal of a server that is lost for good, and adds servers where space must run out. It
+  also works around a [known issue](../README.md#known-issues) and a limit: it promotes a blank suspect member after a loss of etcd, and discards the targets' kept copies when no target has the space for a re-mirror.
+  A [kept copy](../docs/operating/former-members.md) may remain only if the simulator's own record of restarts, rollbacks and promotions explains it.
+- **The fault model.** Only one server of a run loses data, except with `scattered_rot`, which never damages the same block twice. No clock stands still in the runs with `trust_lease_clock`.
+
+## An attach that found no volume
+
+One of 80,000 seeds ended with `NOT_FOUND` for an attach, which looked like a lost volume. The controller had purged a restorable volume for space, and etcd was lost 6 ms later, before any server had heard of it.
+The rebuild rightly listed the volume as restorable, and the tenant's undelete succeeded. The simulated operator, which repeats every purge that a loss of etcd undoes, then deleted it under the tenant.
+The tenant now gives such a volume up, and `TenantTest` builds the race. A purge that has reached only one segment was already covered: its tombstone deletes the whole volume in a rebuild.

@@ -58,6 +58,24 @@ One of the next 4,000 seeds showed a volume that was copied from one slow server
 They fix the cases that I traced, and little of the rest. At up to 800 ms, 10 of 114 runs still waited after two minutes before, 11 of 193 after the first change, and 10 of 200 after all three. At up to 400 ms, none of 400 does.
 In those that I looked at, one flush of the target's store took 12 to 25 s, or a copy of 1 MiB hardly advanced, while guests kept that disk busy. I guessed that the simulated servers' small logs were the cause. [The copy's window was](unused-grants.md) one.
 
+## Writes waited for whole checkpoints
+
+With every disk at 800 ms, a single write took 14 to 27 s even on pairs that had lost no member, and each step of a cutover took as long. The copies were not at fault.
+A checkpoint makes some 20 requests in a row, but a generation ended 3 s after its first record regardless. Nearly empty generations soon held all three log areas, and each flush then waited for a checkpoint.
+
+A generation now ends by its age only once the earlier ones have their checkpoints. Its own could not have started sooner. The table counts the runs of
+`bulkhead-sim --gray-disk-ms MS --faults kill --in-order --seeds 200` in which an operation still waited after two minutes.
+
+| Every disk takes | Before | After |
+|---|---|---|
+| 550 ms | 8 | 0 |
+| 800 ms | 21 | 2 |
+
+In the last two, every re-mirror had ended after 10 and 37 s. One guest had a queue of writes that each took 2 s. In the other run, writes to one server twice waited about a minute.
+I suspect that its log areas were really full, since the simulator's have 1 MiB instead of 16, and did not confirm that.
+
+**Test.** In `StoreTest.LightWritesDoNotWaitForTheCheckpointsOfASlowDisk`, the longest flush fell from 9.0 to 2.9 s.
+
 ## A slow mirror was replaced by another
 
 Two mixed seeds still ended in `gray_stall` at up to 400 ms. In both, a segment's mirror moved back and forth between the two shards of one slow server, every 12 to 40 s.
@@ -72,4 +90,22 @@ I did not build two alternatives. Placement could refuse a slow target for a slo
 **Cost.** If too many servers are slow for placement to move their volumes, a mirror that takes over 3 s for each flush keeps them although a healthy target exists, as one that takes 2.9 s already did.
 A disk that hangs just after waits of over 1.5 s degrades its pairs after twice the longest of them, and not after 3 s.
 
+The first cost is a limit and no bug. Every write completes, `BulkheadProcessesUnhealthy` names each slow disk, and a drain moves its volumes. The zone cannot tell many bad disks from
+an overload, which copies would make worse. The [guarantees](../docs/concepts/guarantees.md#when-io-waits) list it.
+
 **Test.** `SlowMirrorDegradesItsPairOnlyOnceItHangs`.
+
+## Details and rare cases
+
+**The states of a server.**
+
+| State | Meaning | Can be chosen |
+|---|---|---|
+| Healthy | | Yes |
+| Slow | See principle 5 | For a new volume, a degraded one, and the moves that make room for it |
+| Impaired | Most of its links have failed | For a new volume, and for a degraded one as a probe |
+| Stopping | It is stopping, or its data file has been deleted | Only as a source |
+| Hung | Its disk is slow, and an operation has waited 3 s, or up to 30 s if the disk has just completed one that took half as long | Only as the last source |
+| Down | It does not report, or it has lost its controller while most servers have not | In the second case, if no other server has room |
+
+A source whose disk becomes slow or hung loses its copy to a healthier member, even during a cutover. A slow target loses it to a healthier server, if there is one.

@@ -97,3 +97,14 @@ restarted holder had opened its store, and reported two losses that were none.
   that is already complete.
 - A move needs a target with space for the snapshots; a re-mirror does not. The target reports that space to placement as provisioned from
   the start of the copy until it has fetched them or restarts.
+
+- **Refused reverts.** A member's refusal ends the revert only if no data has changed, the caller still waits for its first reply, and
+  no purge would make room. Otherwise the controller keeps repeating it, with a pause that doubles from 250 ms to 15 s, plus 1 s for each segment.
+  A mirror that cannot follow after all becomes stale. A revert voids the [watermarks](../docs/internals/copies.md#watermarks) of all copies, so a standby is copied again.
+- **Snapshots after a rebuild.** Snapshots that were not deleted are listed again as the nodes report them, and until then calls on the volume's snapshots fail as unavailable. A snapshot
+  is named `recovered-ID` until a node that stores its name has reported.
+- **Waiting writes, and fetches without space.** Beyond the first 4 MiB or 256 waiting writes, the primary **suspends** a write. It drops the payload, and the client sends the write again when the primary asks.
+  A move needs a target with space for the snapshots, but a re-mirror does not. A fetch may use the last 2% of a disk, which pin credits leave free. If a fetch runs out of space, or a write needs that space, the node deletes the partial
+  snapshot and reports low space. It fetches again once it has more, or after 30 minutes. Placement moves such a member to any server that would keep 2% free.
+  The controller charges the larger of the two members' snapshot bytes to the quota. These figures are up to a second old, and a new leader starts without them.
+- **The rate of fetches.** Fetches get up to half of the copies' budget, or 5% while a writer waits for a copy. Pausing recovery pauses them too.

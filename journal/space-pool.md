@@ -30,3 +30,6 @@ checkpoint needs, so the recovered needs always fit. The data area is spread ove
 - A shard owns as many extents as its quota, plus its spare ones. It gives up only those that neither its last checkpoint nor its log names, so quotas need not be stored.
   After a restart, no shard serves until all have recovered and claimed their extents.
 - An eviction frees space in a sparse file only once it is logged, so it does not help if another program fills the file system at once.
+- A shard's **quota** is the space that it has committed, plus an equal part of the free space. The disk evicts one copy at a time.
+- On an overcommitted disk, the members beyond the capacity do not reduce the unreserved bytes, but those never exceed what is not committed.
+- Below feature level 4, a mirror **sets aside** unreserved bytes, which it has granted to its primary for writes over snapshot data.

@@ -52,6 +52,12 @@ and slow growth near the last harmful rate, it stays below 1.25. These two chang
 The target of twice the p99 is missed whenever a stream has overflowed, because the passes that follow triple it. That happened in one of three runs on the disk, and in both completed runs in memory, where the writes
 need about 400 MB/s and half of the budget is 500 MB/s. Grants were rounded up to a power of two, which [starved the last standbys](batching.md#what-was-kept).
 
+With the servers' data in memory, the burst reaches 98,000 writes a second, and the standbys fall behind. They are current again 4 to 5 s after it. Writes at depth 1 meanwhile have
+0.7 of their rate and three times their p99, and a kill stalls writes for up to 1 s.
+
+Where the servers' threads are the limit, standbys cost a third of the write rate.
+`PYTHONPATH=tests python3 -m bench.data_path --builds build --directory /dev/shm` measures that with encrypted connections, and `--no-standbys` is its control.
+
 ## A standby for every volume
 
 The limits of 384 MiB, 30 minutes and 90% of the unused space are gone. Two gaps showed once standbys were the usual case: a promotion did not count toward the members that one volume may leave behind,
@@ -63,14 +69,30 @@ Standbys start a few seconds into a test, so a test that assumes two replicas wo
 
 - When at most 16 MiB are dirty, the source begins to queue new writes instead of marking their chunks dirty. The last pass can therefore
   finish under any writer. It raises the watermark no further than the last write before the queue.
-- Once the writes so far are committed, the source sends the queue, without the blocks that a later one of those writes replaces. The
+- After the last pass, the source sends the queue's committed writes, without the blocks that a later write from before the pass's end replaces. The
   standby stores each write with its sequence number as the version, or with the highest version that the last pass may have installed, if
-  that is higher. Each batch raises the watermark.
+  that is higher. Once the stream has passed that version, each batch raises the watermark.
 - A copy without a source gets it from the controller.
 - A server asks the controller about its cached copies every 30 s.
 - After a restart, its server treats it like a copy of an unavailable volume until the first answer.
 
-## A control that no longer fails
+- **The end of a stream, and its lag.** A stream ends when the pair or the connection breaks, and at a revert, a resize or a repair. The streams of one shard share 64 MiB of memory, and when that is full, the longest queue
+  ends too. Passes then continue the copy until the next stream begins.
+  A shard's streams also share their grants. One whose writes have waited for 0.1 s is **lagging**, and its source asks placement for more at once.
+- **The share of streams.** **Standbys' [streams](../docs/internals/copies.md#streams)** keep what they need beside moves, up to a quarter of the budget. A stream may also use a tenth of a link beside the classes above it.
 
-The model once had the wrong variant `IGNORE_PASS_VERSION`, in which a batch lowers the version that a pass has installed. Since a stream omits the blocks that a later write has replaced, the model finds no violation
-with it, which was checked again by restoring it. The stream still sends the higher version. No model shows that this is needed, and no argument that it is not.
+## A control that stopped failing, and the bug behind it
+
+In the wrong variant `IGNORE_PASS_VERSION`, a batch lowers the version that a pass has installed. It stopped failing when streams began to omit superseded blocks, because they then waited until the pass's writes were committed,
+and the model's survivor always had every committed write. A survivor with an old disk need not: the witness timeout releases it if it has the writes up to the standby's watermark.
+
+With such a survivor the variant failed again, **and so did the design**. Write 1 is omitted because write 3 replaces it, and the batches of write 2 raise the watermark to 1. A source that ends at write 1 then sends nothing,
+and its new mirror lacks that write. It takes a lost member, an old disk, and a stream that stops within its first batches. No simulator seed had shown it; `WatermarkPassesNoWriteThatWasOmittedForALaterOne` reproduced the wrong watermark.
+
+| Option | Verdict |
+|---|---|
+| Send the superseded blocks | It brings back the rollback of a block that may be the last intact copy |
+| **Raise no watermark until the stream has passed the pass's version** | Chosen (`VOUCH_FOR_OMITTED`). A survivor of that moment sends the queue again, which is at most 64 MiB |
+
+That made the wait for the commits redundant: its variant `OMIT_BEFORE_COMMIT` no longer failed, so both are deleted. A delta no longer needs the higher version either. A repair does, because it judges a copy's block by its version,
+so the model now asserts that no block is later than its version, which `IGNORE_PASS_VERSION` violates.

@@ -39,3 +39,11 @@ A copy that needs only a delta is not held down. In the model, a domain of a zon
 
 After a zone is labeled, two thirds of the standbys are in a member's domain. Replacing them all at once would leave those volumes without a current standby for hours, so a source replaces
 one only while fewer than four of its standbys are being filled.
+
+## Details and rare cases
+
+- **Space, slow servers and the hold-down.** A standby starts only on a disk that has 1 MiB unprovisioned, and stays if members then provision that. A re-mirror can promote a standby
+  [without room for its size](../docs/operating/space.md#overcommitted-disks).
+  A server that its peers find slow keeps its standbys, and its former members become standbys too. Those that lag by more than a second of writes are replaced once the verdict is 20 s old.
+  A standby whose server is silent is replaced after 60 s. If three servers, and at least 1% of the zone, fall silent within a minute, they will probably return with their standbys.
+  No new standby then starts until they return, or until 15 minutes have passed and no writer waits. `recovery status` shows this hold-down.

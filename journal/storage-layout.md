@@ -86,3 +86,33 @@ a quiet machine. `IOSQE_ASYNC` tripled the median.
   unwritten extents ran at 813 and 3,079 a second against 1,739 and 3,187: too noisy to call. The
   cost ends after the log's first 48 MiB. It was added later; see io-performance.md.
 - Checksums stored beside the data. They would save the cache, but cannot detect a lost write.
+
+## Details and rare cases
+
+- **Staged chunks.** A copy appends its chunks' records only after their data is written, so that no batch waits for them.
+- **Formatting** writes the superblock, and with `preallocate` also fills the log with zeros.
+- **The end of a generation.** A generation ends when its log area is full, when it has used a quarter of the spare extents that the overlay leaves, or
+  3 s after its first record if no earlier generation still awaits its checkpoint.
+- **Reservations.** A **thin** replica reserves a logged number of rows for its head instead of its size; the part that it has not used is its [credit](../docs/operating/space.md#credits).
+  Every replica reserves at least 1 MiB or its size, on which the manifest's size relies.
+  A standby's replica is **unreserved**: only its first MiB counts as provisioned, and its rows are ones that other
+  replicas have not written yet. The server deletes such a replica when a mutation could find no free row.
+  A replica that only holds a snapshot for future clones is unreserved too. Its rows are pinned, so it is never deleted for space.
+  A deleted replica is gone, and its capacity free, at once. Its rows are freed in logged steps of up to
+  2,048, or earlier when a new row needs one.
+
+**The limits in detail.**
+
+- A store holds one replica for each chunk of its capacity, up to 65,536. A manifest slot reserves
+  the worst case for each: 1,024 uncommitted writes of up to 10 bytes, of which one bit marks a trim, and 7,000 bytes of metadata, or
+  128 writes and 5,200 bytes for a replica of one chunk. A checkpoint writes the part in use. The page directories
+  and the overlay's list of pages grow with the stored data, so it writes only their changed blocks, and a checksum for each block.
+- A replica has room for 255 snapshots, of which users may have 250, and a chain of clones is at most 16 long. Deleted snapshots
+  that have clones do not count. Either kind takes 512 bytes of the manifest space that replicas leave.
+- A node stops reading connections that bring writes while 64 MiB are not yet durable. Writes that
+  wait for a mirror or for an I/O limit keep up to 32 MiB of payloads on a node. It drops the other payloads, and their clients send them again when the wait
+  has ended. Up to 4,096 writes of a volume are [suspended](../docs/internals/snapshot-protocol.md#space) for a mirror.
+
+- A read takes one request for each contiguous part of a chunk, so snapshots and a full overlay make it more expensive. The store reads runs ahead for up to four sequential readers.
+- A sparse file can grow to one and a half times the stored chunks, within its size.
+- A read whose checksum page is not cached costs a second, parallel disk read. The cache covers 32 GiB.

@@ -53,7 +53,18 @@ One seed then still showed 5.2 s, because its copies began and ended between two
 - **`link-cut`.** The stand-in's servers take 14 cores before the cut, and the machine had none to spare: p99 was 11.7 s. The guess was the handshakes, but the load generator spent 56% of its time in system calls,
   and no handshake function reached 2%. The next guess was that a relay's acknowledgements travel alone, and they already share a packet with the reply. A second run ended at its time limit, on a host that withheld the processors.
 - **A new leader continues standbys slowly:** 272 s at 6,000 servers. A standby holds the rate for its catch-up until its slice's next turn, 15 s or more later, and old figures inflate that rate.
+  I tried to let a complete standby ask for at most an equal share until its target has answered, with seeded standbys that do not claim to lack nothing. With 2,000 servers and three threads, the stages `placement_start` and `standbys` then took 65 s,
+  against 104 s without the limit. That is one run each, on a machine so busy that heartbeats paused for 2 s and the second run had more false failovers, so it shows little. No unit test separated the two,
+  and a standby that really is behind would lose a turn, so the limit was removed again. It is in the commit "Keep standbys through a transient verdict on a slow server".
 - **A link cut at 6,000 servers** cost 24 and 31 million report entries, against 0.9 million at 2,000. Whole lists before a full report, and repetitions for each attempt to reconnect, are the suspects. It was not traced.
+
+## The slow takeover in a small zone
+
+`LeaderTakeoverTest` is the expected failure. In the region model, 12 servers of 180 MB/s have 1,920 standbys, and placement is down for 6 s. With one slice, all standbys are current again after 16 s.
+With ten, 16 are still behind after 100 s. The model's turns are short, so this need not be the whole cause at 6,000 servers. With 400 MB/s, ten slices took 16 s too.
+
+Each slice may use only an equal part of the standbys' budget, even if the others leave theirs unused. I removed that rule, and the test passed. The standbys then took 94% of the budget instead of
+at most half, and `SlicesBoundEachPassAndShareHalfOfTheBudget` failed, so the rule stays. A fix would lend the unused parts between slices.
 
 ## The measure of the first grant
 

@@ -34,3 +34,7 @@ With one zone, a restore and a restart of the API revived the tokens that were r
 Storing the set on the servers would have meant up to 50,000 ids in each node's metadata. Each API instance
 already holds the union, so it now also keeps it in a file. The objection above does not apply, since the
 file is a further copy that nobody distributes.
+
+## Details and rare cases
+
+A new instance lists and verifies backups after reading one zone's list. It issues and revokes tokens, and deletes backups, only after reading most zones' lists.

@@ -16,3 +16,9 @@ every server of the zone, and a large zone always has one that is away.
 The quota alone bounds only the rate, so an expired tombstone now waits only for the servers that can hold
 the volume. For a volume that has never moved, these are its two members. Placement gives a server that is
 away no new volumes, and tenants cannot move theirs, so a loop cannot add to the tombstones that wait.
+
+## Details and rare cases
+
+- **The lifetime of a tombstone.** A deleted volume's record stays for an hour, counted from the deletion or the last change of leader, so
+  that a repeated call finds it. It then stays until both members have been in contact, or every server in
+  service if the volume has ever moved or been rebuilt.

@@ -74,3 +74,7 @@ At a load average of about 100, with the limit on copies, ublk was ahead by 14 t
 
 By hand, the guest test passed with a stall of two minutes, and with Linux 7.3, where the resize reached the mounted device. Three mounted devices under verifying fio survived 37 kills and upgrades, about half of them
 within 0.3 s of the previous start, while a fourth was attached and detached in a loop.
+
+## Details and rare cases
+
+If the agent exits while stalled writes fill the queue, Linux 6.12 notices only after the 30 s in `/sys/block/NAME/queue/io_timeout`. A lower value is safe, because it fails no request.

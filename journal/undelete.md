@@ -47,3 +47,5 @@ A resize that moves a member needs room for its snapshots too. A clone that has 
 the snapshot's size. If it has several segments, the controller purges only if the clone then fits however `placement` chooses, which can take more space than the
 best layout. If such a create is refused, purge
 deleted volumes with `volume delete --purge` and repeat it.
+
+A move that no writer needs leaves a waiting revert the space that was purged for it.

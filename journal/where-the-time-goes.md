@@ -80,7 +80,7 @@ They did not return when the load stopped. At the fault 3,561 were current, and 
 | A standby's report released the reservation of the move that was about to take it over | Found by the unit test of the second change | Only a reserved candidate releases it |
 
 My first guess was that a physically full disk fails all of its streams at once. The disks had room. The better fix for the second row is a standby that provisions nothing, but that MiB also is its room in the manifest,
-and the pool, reverts and reopening rely on the account. Creates, drains and re-mirrors can therefore still fill a disk that far. That noise evacuates a seventh of a zone's servers is not fixed either.
+and the pool, reverts and reopening rely on the account. Creates, drains and re-mirrors could therefore still fill a disk that far, until the [limit stopped counting standbys](standbys-evicted-for-provisioned-space.md). That noise evacuates a seventh of a zone's servers is not fixed either.
 
 ### The second run
 
@@ -116,3 +116,106 @@ The audits of the promoted copies then read 63 MB/s on each survivor for the res
 and held the grant for its round trips. The stand-in's copy limit admits 340 such grants at their lowest rate, and its p99 was 6.1 s, although it sent only 83 MB in the whole outage.
 A short copy now asks for no more than the budget divided by the waiting writers, down to 64 KiB/s. That was not measured on separate machines. On one busy machine, in one run each, the p99 at the medium size
 fell from 3.9 to 2.0 s by this change alone, and on the stand-in from 6.1 to 4.3 s together with the others. The failovers end a second after the detection, which was not traced.
+
+### The third run
+
+**The question for separate machines.** At 70% written the survivors' disks end 97% full, and the only run at that fill had lost its standbys before the fault. With those causes fixed, does the loss of a domain meet
+p99 5 s and maximum 10 s when handshakes and disks are not shared, and does P3 hold for the volumes that move? One machine cannot carry the streams of the peak load, and the burst of cutovers and the spread of the fill over the
+servers both grow with the zone, so the run needs one whole zone of 333 servers.
+
+It ran once, with 0db2700d, like the second run but with 45 MiB in each volume and an outage of 60 s. `check-stop` put the survivors' fill at 99%, because each member also holds a credit of 1 MiB.
+
+**It missed, for 2% of the writers.** Of 8,804 affected volumes, half stalled for at most 1.2 s, and 90% had resumed after 2.1 s. But 214 stalled for over 5 s and 188 for over 10 s: p99 46.6 s, maximum 62.8 s.
+No read was wrong, and no volume lost both members. The check of P3 covered all 8,804 and found no violation.
+
+Those writers needed whole copies, and only five servers had room for them. Placement had issued seven verdicts on slow servers in the 90 s of load before the fault; the hypervisor withheld 13% of the average core.
+A verdict moved 80 members by promoting their standbys, which is quick. But it also evicted the server's 40 standbys, and ruled out its 80 former members as the next ones. All 120 began again from nothing, on the only
+servers with room, which were those evacuated before. At a quarter of a link that takes six minutes, for a verdict of 30 s. A real server holds terabytes.
+
+| Option | Result |
+|---|---|
+| Issue fewer verdicts | Not tried. The waits were real, and the evacuations end them |
+| Keep all standbys on a slow server | A server with a broken link would keep standbys that lag without end, because its verdict expires once it has no members |
+| **Keep them for 20 s, and then those that follow the writes** | In the model, all 120 standbys of a zone are current 15 s after an evacuation, against 90 before |
+
+A former member may report its cached copy only after a whole copy has begun elsewhere, so the sweep now also replaces a standby that has less than half of the data by a holder that lacks less than half.
+The cost is that a failure during a verdict can promote a standby on the slow server, which is then moved again.
+
+### The fourth run
+
+**The question for separate machines.** The third run missed because verdicts on slow servers had cost standbys. Only separate machines produce such verdicts at that rate. Does the same run meet its target once a slow server keeps its standbys?
+
+It ran once, with 0db2700d and the changes of the commit "Keep standbys through a transient verdict on a slow server". The fill failed for 39 volumes, and the load had run for 250 s before the fault, on all machines for the last 35 s.
+
+**It missed again, by less.**
+
+| | Third run | Fourth run |
+|---|---|---|
+| Verdicts before the fault, of which for a slow disk | At least 7, and 0 of those | 14, 6 |
+| Current standbys at the fault | 12,719 | 13,218 |
+| Affected volumes | 8,804 | 8,960 |
+| Write stall: p50, p99, maximum, s | 1.2, **46.6, 62.8** | 1.8, **21.8, 68.8** |
+| Writers over 5 s; over 10 s | 214; 188 | 183; 121 |
+| Read stall, maximum, s | 2.8 | 3.3 |
+| Unaffected volumes: write stall p99, maximum, s | 2.4, **3.6** | 1.6, **50** |
+| Volumes that the check of P3 covered; violations | 8,804; 0 | 8,200; 0 |
+| Volumes without two identical replicas afterwards | Not compared | 0 of 13,320 |
+| Busiest second of the recovery traffic that the servers sent, of the budget | 58% | 70% |
+
+No read was wrong in either. After a peers' verdict the current standbys were now back within about 20 s. The machines differ between the runs, so the lower p99 does not prove a gain. The maxima are volumes that waited until the domain returned.
+Most long stalls were again whole copies into five servers that had been evacuated, which had the only room. A server with a slow disk still loses its standbys, but two of the five had only a peers' verdict, and why they had room was not traced.
+Two unaffected volumes stalled for over 30 s, and `recovery status` listed five writers as `target_busy` with nothing left to send. Both are [traced below](#the-open-questions-of-the-fourth-run).
+A listing that begins just before the fault already shows promoted members, so the fourth run's affected volumes are those of the last two listings, and its check of P3 misses 760 of them.
+
+**What follows.** At 70% written, volumes of 64 MiB leave room for one more volume on each survivor, so any unevenness ends in whole copies through a few links. `check-stop` said so before both faults: a fill of 99%, and about 100 writers
+that would wait. The model meets the target at that fill because it has no slow servers, and credits of 0.5% instead of 1.6%.
+
+### The fill up to which the target holds
+
+**The question for separate machines.** Up to which fill does the final code meet p99 5 s and maximum 10 s? The runs above met it at 50% written and missed it at 70%, and all lacked two later changes: standbys
+survive on fully provisioned disks, and a full disk is unloaded. The misses came from verdicts on slow servers and from the spread of the fill over 222 survivors, which neither one machine nor the model produces,
+so each run needs the same zone of 333 servers. The first has 62% written. The second has 70% if the first meets the target, and otherwise 50%.
+
+Both ran once, with 599e6f80, one after the other on the same machines and on new disk files. The volumes held 40 and 45 MiB, no fill failed, and the fault came 130 s after the loads were started. The rest was as in the fourth run.
+
+**The target holds at 62% written, and not at 70%.**
+
+| | 62% written | 70% written |
+|---|---|---|
+| `check-stop`: fill of the survivors; volumes that could not be copied | 88%; 2 | 99%; 165 |
+| Verdicts before the fault, of which for a slow disk | 5, 1 | 9, 0 |
+| Withheld by the hypervisor before the fault | 9% | 11% |
+| Current standbys at the fault | 13,212 | 13,180 |
+| Affected volumes | 8,855 | 8,925 |
+| Write stall: p50, p99, maximum, s | 1.8, 2.6, 8.9 | 1.8, **5.2, 35.2** |
+| Writers over 5 s; over 10 s | 1; 0 | 126; 32 |
+| Read stall, maximum, s | 2.5 | 5.0 |
+| Unaffected volumes: write stall p99, maximum, s | 1.0, **2.8** | 2.0, **4.9** |
+| Volumes that the check of P3 covered; violations | 8,854; 0 | 8,915; 0 |
+| Volumes without two identical replicas afterwards | 0 of 13,320 | 0 of 13,320 |
+| Busiest second of the recovery traffic that the servers sent, of the budget | 71% | 66% |
+
+No read was wrong, and no volume lost both members. At 62% the margin of the maximum is small, and one volume set it: a whole copy at 5 MB/s, of a grant of 59, between two servers that each got a verdict for a slow disk during the run.
+No other writer stalled for over 5 s. `check-stop` refused that stop too, for two volumes, although no writer waited for the domain.
+
+At 70% no writer waited for the domain either, unlike in the third and fourth runs, and the controller logged no wait for disk space. After 6 s, 42 long copies were left. Eleven of them had one target, which had been evacuated, and two sources had 13 others.
+The machines differ from those of the fourth run, so the p99 of 5.2 s against 21.8 s does not show what either change gains.
+
+### The open questions of the fourth run
+
+**The unaffected volumes waited for disk space.** Both had their primary on one survivor whose disk was full, and the controller logged `disk_space` for them and for five more volumes there.
+They resumed when the returned domain took replicas off that disk. This is the [full survivor that was not unloaded](full-survivor-is-not-unloaded.md).
+
+**The writers with nothing to send had a wrong rank.** The guess was that `plan_task` refuses a promotion because whole copies saturate its target. It does, but only if they rank first, and a short copy should precede them.
+The fourth run kept no entries of the queue, so the run at 70% recorded them every 3 s. Three of its five longest stalls were short copies that the queue listed behind whole ones.
+
+| Entries | Cause |
+|---|---|
+| One had 256 KiB left and a former member as its target. It was `target_busy` for 31 s, in the middle of the whole copies | When `plan_task` gives an assigned task another target, the task keeps the rank of its old copy. Only a report of progress corrects it, and a copy without a grant makes none |
+| Two had no target and at most 256 KiB left. They were `source_busy`, at the end of the queue, for about 20 s | The tenant weight multiplies a short copy's 1 MiB by up to 90 in a queue of 9,000 volumes of one tenant, which is more than a whole volume of 45 MiB |
+
+The causes are inferred from the queue's order and the code. The last two writers ended with whole copies, so their standbys had been evicted meanwhile or were never usable.
+Neither cause explains the longest stall, which was a whole copy.
+
+The planner now ranks a task again when its remaining bytes change in a pass, and a short copy ranks as at most a quarter of its volume's data. That limit applies only to small volumes in long queues.
+Each change has a unit test that fails without it. Neither was measured on separate machines.

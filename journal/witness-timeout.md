@@ -52,3 +52,12 @@ A backup of etcd omits the setting. A restore could otherwise renew a statement 
 ## One decision
 
 Three callers each had their own conditions for verifying a replica. They now only collect evidence, and `decide_trust()` weighs it.
+
+## Details and rare cases
+
+**The steps of a release.**
+
+1. A restarted server's timeout starts when more than half of its peers outside the awaited server's rack and failure domain are up, and after 2 minutes at the latest.
+   A new controller leader starts it again.
+2. If the peer is still down at its end, the controller collects the [watermarks](../docs/internals/copies.md#watermarks) of those pairs' standbys and other copies.
+3. A presumed replica that lacks a write below a watermark becomes suspect. The others serve, and are copied.

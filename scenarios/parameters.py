@@ -13,6 +13,8 @@ RELAY_SHARE = 0.0106
 # A server allocates a replica's space in units of this.
 CHUNK_SIZE = 256 * KIB
 BLOCK_SIZE = 4 * KIB
+# kMaxForwardedBytes in src/replication/replicator.cc.
+MAX_FORWARDED_BYTES = CHUNK_SIZE
 # A server keeps a standby that nobody continues for this long, and then only as a cache.
 ABANDONED_COPY_SECONDS = 15
 ZONES = ("a", "b", "c")
@@ -38,6 +40,8 @@ class Parameters:
     # Whether every writer writes at the start of each fault. With few volumes, chance would
     # otherwise decide whether a write meets a failure before its detection.
     writes_at_mark: bool = False
+    # This many writers of zone a then write more than a primary forwards before it logs.
+    large_mark_write_count: int = 0
     # Whether the load's clients lose their state at the start of each fault, as in a power loss.
     restarts_at_mark: bool = False
     # The budget of each zone, as a fraction of the sum of its servers' bandwidths.
@@ -48,6 +52,8 @@ class Parameters:
     added_server_count: int = 0
     # If not 0, replaces the fill size of the affected volumes that have a writer.
     affected_fill_size: int = 0
+    # Whether every second volume of zone a gets only half of its fill size.
+    has_half_fills: bool = False
     # Fully written volumes in zone a, each with a writer.
     large_volume_sizes: tuple[int, ...] = ()
     # Of each zone. See `dev up --domains`.

@@ -58,8 +58,12 @@ def check_write_gates(run: Run) -> None:
             if acknowledged_at is not None and acknowledged_at < gate.until:
                 violating_ids.add(volume_id)
     run.result.add_check("P3: volumes that acknowledged a write with one copy", len(violating_ids))
-    run.result.measures["written_volume_count_checked_for_p3"] = len(
+    checked_count = len(
         {(gate.mark_index, volume_id) for gate in run.write_gates for volume_id in gate.volume_ids})
+    run.result.measures["written_volume_count_checked_for_p3"] = checked_count
+    # A scenario whose replicas all stay live records no gate.
+    if run.write_gates:
+        run.result.add_check("coverage of P3: volumes with a writer", checked_count, ">=", 1)
 
 
 def check_budget(run: Run) -> None:

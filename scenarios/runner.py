@@ -18,7 +18,7 @@ from scenarios.faults import SCENARIOS
 from scenarios.faults.base import Scenario
 from scenarios.monitor import Monitor, sample_resources
 from scenarios.operator_api import Listing
-from scenarios.parameters import Parameters
+from scenarios.parameters import BLOCK_SIZE, MAX_FORWARDED_BYTES, Parameters
 from scenarios.resources import set_session_niceness
 from scenarios.result import Result
 from scenarios.run import Run
@@ -98,6 +98,13 @@ def assign_load(
     for volume in attachments:
         if volume["group"] == "affected" and "weight" not in volume:
             volume["prefill_bytes"] = parameters.affected_fill_size or volume["prefill_bytes"]
+    faulty_volumes = [volume for volume in attachments if volume["zone"] == "a"]
+    if parameters.has_half_fills:
+        for volume in faulty_volumes[1::2]:
+            volume["prefill_bytes"] //= 2
+    writers = [volume for volume in faulty_volumes if "weight" not in volume]
+    for volume in writers[:parameters.large_mark_write_count]:
+        volume["mark_write_bytes"] = MAX_FORWARDED_BYTES + BLOCK_SIZE
 
 
 def run_under_load(

@@ -1,6 +1,6 @@
 /* Retained images (docs/operating/former-members.md): one block on three servers, one of which has bit rot.
  * Writes may stay unacknowledged, either member may copy onto the third server's former member, and
- * a copy may stop, or lose its source for good.
+ * a copy may stop, or lose its source for good. Its source may be a promoted member.
  * Properties: no copy or deletion destroys the last intact copy of the acknowledged content; a pair
  * that has lost the block finds that copy; and a repair never returns other content.
  * A write's value is also its version and its checksum, and 0 stands for zeros. From `history` it
@@ -11,6 +11,7 @@
 #define FORGET_UNCOMMITTED 4      /* An image lacks its uncommitted ranges. */
 #define SEARCH_ONLY_BY_CHECKSUM 5 /* An image lacks its sequence numbers. */
 #define NO_IMAGE_BEFORE_MARKER 6
+#define PROMOTION_FORGETS_CUTOVERS 7
 #ifndef BUG
 #define BUG 0
 #endif
@@ -37,6 +38,7 @@ byte members[2], spare = 2, lost_node = NONE;
 byte acknowledged, write_count, cutover_count, side, index;
 bool is_paired = true, is_former, was_former, may_hold_missing, is_copying, is_installed, had_copy;
 bool has_replaced[3];
+bool is_forgotten[3]; /* The members' history lacks the cutover that removed this node's image. */
 
 #define SOURCE blocks[members[side]]
 #define PRIMARY blocks[members[0]]
@@ -50,7 +52,8 @@ bool has_replaced[3];
 #define IS_WHOLE (is_paired && !PRIMARY.is_bad && !MIRROR.is_bad)
 #define IS_LOST (is_paired && PRIMARY.is_bad && MIRROR.is_bad)
 /* A former member or an image. A block of any other replica matches only by its checksum. */
-#define HAS_HISTORY(i) (((i) > 2 && BUG != SEARCH_ONLY_BY_CHECKSUM) || ((i) == spare && is_former))
+#define HAS_HISTORY(i) (((i) > 2 && !is_forgotten[(i) % 3] && BUG != SEARCH_ONLY_BY_CHECKSUM) || \
+                        ((i) == spare && is_former))
 #define MATCHES(i) (IS_INTACT(i) && (blocks[i].value == PRIMARY.value || \
                     (HAS_HISTORY(i) && blocks[i].version == PRIMARY.version && !blocks[i].is_uncommitted)))
 /* Only an export reaches a block that has neither a checksum nor a version. */
@@ -70,7 +73,7 @@ inline erase_block(i) { set_block(i, 0, 0); blocks[i].exists = false }
 inline delete_image(node) {
   /* Between two members that are up, an intact later write may take effect instead. */
   had_copy = HAS_COPY && !(RELEASES(0) && RELEASES(1) && (!PRIMARY.is_bad || !MIRROR.is_bad));
-  erase_block(3 + node); has_replaced[node] = false;
+  erase_block(3 + node); has_replaced[node] = false; is_forgotten[node] = false;
   was_former = was_former && !(node == spare && RELEASES(0) && RELEASES(1));
   assert(HAS_COPY || !had_copy);
   had_copy = false
@@ -164,6 +167,10 @@ end:
        begin_copy() }
   :: atomic { is_copying && !is_installed -> install_block() }
   :: atomic { is_installed -> cut_over() }
+  :: atomic { /* The peer that a promotion has replaced supplies blocks only by their checksums. */
+       is_installed -> cut_over(); TARGET.version = NONE;
+       for (index : 0 .. 2) { is_forgotten[index] = BUG == PROMOTION_FORGETS_CUTOVERS && blocks[3 + index].exists }
+       index = 0 }
   :: atomic { is_copying -> end_copy() }
   :: atomic { is_copying && lost_node == NONE ->
        lost_node = members[side]; erase_block(lost_node); erase_block(3 + lost_node); end_copy() }

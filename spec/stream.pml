@@ -3,13 +3,14 @@
  * Properties: a standby with a consistent prefix equals the volume at that write, and the standby
  * equals the survivor once that has sent what either lists after the watermark. A promoted standby
  * is the volume at its last sequence number, and has no higher version. No batch replaces a block
- * with an older write.
+ * with an older write. No block holds a later write than its chunk's version, on which a repair
+ * from the standby relies.
  * From `copy` it takes the passes' pieces. The volume has one chunk of two blocks, and the value 0
  * is a trim. A chunk of zeros shows no version to a pass. Each message is one step of the standby's
  * log, so a crash loses a suffix of the messages, as a broken connection does. */
 #define PASS_VOUCHES_FOR_QUEUE 1 /* A pass raises the watermark past queued writes. */
 #define PASS_HIDES_QUEUED_TRIM 2 /* A pass sends a freed chunk with the version of its dirty blocks. */
-#define OMIT_BEFORE_COMMIT 3     /* A queued write yields to a later one that is not committed. */
+#define VOUCH_FOR_OMITTED 3      /* The watermark passes a write whose blocks were omitted. */
 #define EARLY_PREFIX 4           /* The prefix does not wait until the stream has passed it. */
 #define SEND_BESIDE_PASS 5
 #define SEND_UNCOMMITTED 6
@@ -19,6 +20,7 @@
 #define SKIP_LOST_BATCH 10
 #define PROMOTE_AS_LISTED 11     /* A promotion trusts the prefix that the operator has seen. */
 #define REPLAY_OLD_BLOCKS 12     /* A queued write replaces the later content that a pass has sent. */
+#define IGNORE_PASS_VERSION 13   /* A batch lowers the version that a pass has installed. */
 #ifndef BUG
 #define BUG 0
 #endif
@@ -102,15 +104,15 @@ init {
        dirty_mask = 0; dirty_version = 0; clear_scratch() }
   :: atomic { state == QUEUING && (dirty_mask == 0 || BUG == SEND_BESIDE_PASS) ->
        state = SENDING; pass_version = last }
-  :: atomic { state == SENDING && sent < (BUG == SEND_UNCOMMITTED -> last : committed) && nfull(link) &&
-              (committed >= pass_version || BUG == OMIT_BEFORE_COMMIT) ->
+  :: atomic { state == SENDING && sent < (BUG == SEND_UNCOMMITTED -> last : committed) && nfull(link) ->
        sent++; mask = masks[sent]; sequence = sent;
        do
        :: sequence < pass_version && BUG != REPLAY_OLD_BLOCKS -> sequence++; mask = mask & ~masks[sequence]
        :: else -> break
        od;
        link ! mask, first[sent], second[sent],
-              MAX(sent, pass_version), sent,
+              (BUG == IGNORE_PASS_VERSION -> sent : MAX(sent, pass_version)),
+              (sent >= pass_version || BUG == EARLY_PREFIX || BUG == VOUCH_FOR_OMITTED -> sent : 0),
               (sent >= pass_version || BUG == EARLY_PREFIX -> LATE_BATCH : BATCH);
        clear_scratch() }
   /* An overflow or an unpairing. */
@@ -123,6 +125,7 @@ init {
        if :: mask & 2 -> blocks[1] = right :: else fi;
        changed_mask = (version > watermark -> changed_mask : 0) | mask;
        version = sequence; watermark = MAX(watermark, progress);
+       assert((blocks[0] == 9 || blocks[0] <= version) && (blocks[1] == 9 || blocks[1] <= version));
        if
        :: kind == LATE_BATCH -> prefix = progress
        :: kind == BATCH || (kind == PIECE && BUG != PASS_KEEPS_PREFIX) -> prefix = NONE
@@ -148,10 +151,12 @@ init {
        assert(blocks[0] == first[sequence] && blocks[1] == second[sequence] && version <= sequence);
        break }
 
-  /* One member dies. The other's BeginCopy makes the standby refuse the messages in flight. */
+  /* One member dies. The other's BeginCopy makes the standby refuse the messages in flight.
+   * With an old disk, the survivor may lack any write after the watermark (see `witness_timeout`). */
   :: atomic { true ->
        if :: progress = last :: progress = peer_last fi;
        assert(watermark <= progress);
+       do :: progress > watermark -> progress-- :: break od;
        list_changes(progress);
        assert((dirty_mask & 1 || blocks[0] == first[progress]) &&
               (dirty_mask & 2 || blocks[1] == second[progress]));

@@ -5,7 +5,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress, nullcontext
 from dataclasses import dataclass, replace
 from threading import Event
 
@@ -151,7 +151,9 @@ class GrayFailure(Scenario):
         with impair_server(run.testbed, server, kind):
             mark_index = run.add_mark()
             deadline = start + limit_seconds + run.scale_duration(20, minimum_seconds=1)
-            wait_for_evacuation(run, server, affected_ids & run.writer_ids, deadline)
+            with (run.record_early_write_gates(mark_index, [server]) if kind == "hung disk"
+                  else nullcontext()):
+                wait_for_evacuation(run, server, affected_ids & run.writer_ids, deadline)
             waited_seconds = time.monotonic() - start
             time.sleep(max(0, deadline - time.monotonic()))
             last_listing = (run.record_write_gate(mark_index, [server]) if kind == "hung disk"

@@ -154,7 +154,8 @@ class LinkCut(LinkFlap):
 
     @classmethod
     def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
-        return super().adjust_parameters(move_volumes_to_one_zone(parameters, size), size)
+        parameters = replace(move_volumes_to_one_zone(parameters, size), large_mark_write_count=16)
+        return super().adjust_parameters(parameters, size)
 
     def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
         return servers
@@ -167,7 +168,11 @@ class LinkCut(LinkFlap):
         self._heal_links(run)
 
     def _lose_writes_in_flight(self, run: Run) -> None:
-        """With few volumes, chance would decide whether the cut leaves any write to catch up."""
+        """With few volumes, chance would decide whether the cut leaves any write to catch up.
+
+        The primary logs a large write once the mirror has confirmed its role, which takes only
+        small packets. A forwarded write that the mirror never receives is logged nowhere.
+        """
         run.testbed.firewall.set_size_limited(self.victims)
         run.add_mark()
         time.sleep(0.2)

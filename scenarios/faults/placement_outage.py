@@ -87,7 +87,8 @@ class PlacementOutage(Scenario):
         with fail_server(testbed, server, "killed"):
             mark_index = run.add_mark()
             # Longer than the target, so that the server's return cannot meet it.
-            time.sleep(6 + 2 * floor_seconds)
+            with run.record_early_write_gates(mark_index, [server]):
+                time.sleep(6 + 2 * floor_seconds)
             run.record_write_gate(mark_index, [server])
         testbed.start_processes(placements)
         return Failure("killed", start, run.wait_for_redundancy(),

@@ -4,10 +4,12 @@ import random
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 
-from harness import Process
+from harness import MIB, Process
 from scenarios.faults.base import STORM_FRACTION, Scenario
 from scenarios.faults.server_failure import FAILURE_KINDS, fail_server
+from scenarios.parameters import Parameters
 from scenarios.run import Run
 from scenarios.testbed import Testbed
 
@@ -19,10 +21,20 @@ CONTROL_PLANE_ROLES = ("controller", "placement", "etcd")
 
 
 class RandomFaults(Scenario):
-    """Each round fails servers and, half of the time, a process of the control plane as well."""
+    """Each round fails servers and, half of the time, a process of the control plane as well.
+
+    Every second volume stores too little for a standby, so that promotions meet whole copies.
+    """
 
     are_victims_unreadable = False
     has_standbys = True
+
+    @classmethod
+    def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
+        # A whole copy still has several chunks.
+        fill_size = max(parameters.fill_sizes[0], MIB if size == "small" else 0)
+        return replace(
+            parameters, fill_sizes=(fill_size, *parameters.fill_sizes[1:]), has_half_fills=True)
 
     def __init__(self, testbed: Testbed, generator: random.Random) -> None:
         super().__init__(testbed, generator)
@@ -32,6 +44,11 @@ class RandomFaults(Scenario):
 
     def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
         return servers
+
+    def prepare_zone(self, testbed: Testbed) -> None:
+        if self.has_standbys:
+            testbed.update_recovery_settings(
+                standby_threshold_bytes=testbed.parameters.fill_sizes[0])
 
     def inject_faults(self, run: Run) -> None:
         end = time.monotonic() + run.scale_duration(RANDOM_FAULTS_SECONDS)
@@ -84,3 +101,12 @@ class RandomFaults(Scenario):
 
     def evaluate(self, run: Run) -> None:
         run.result.measures["round_count"] = self.round_count
+        if not self.has_standbys:
+            return
+        for name, has_standby in (("with", True), ("without", False)):
+            run.result.add_check(f"replaced members of volumes {name} a standby", sum(
+                len(run.monitor.move_times[volume_id])
+                for volume_id, fill_size in run.fill_sizes.items()
+                if (fill_size >= run.parameters.fill_sizes[0]) == has_standby), ">=", 1)
+        run.result.measures["max_standby_count"] = max(
+            status["standby_count"] for _, status in run.monitor.recovery)

@@ -70,11 +70,10 @@ def create_phase_report(directory: Path, fault: Fault) -> Any:
                         for volume_id, names in zone.get_members(fault.start).items()
                         if volume_id in zone.writers
                         and len(survivors := set(names) - set(fault.servers)) == 1}
-    events = list(read_records(directory, "event"))
 
     def find_event_times(kind: str, key: str) -> dict[str, float]:
         return find_first_times(
-            ((event[key], event["time"]) for event in events if event["event"] == kind), fault)
+            ((event[key], event["time"]) for event in zone.events if event["event"] == kind), fault)
 
     def group_by_source(times: Mapping[str, float]) -> dict[str, float]:
         last_times: dict[str, float] = defaultdict(float)

@@ -208,6 +208,9 @@ def create_report(directory: Path, faults: dict[str, Fault]) -> Any:
             "writes acknowledged with one copy": sum(
                 result["lone_writes"]["violation_count"]
                 for result in results.values() if result["lone_writes"]),
+            "faults whose check of P3 covered no volume": sum(
+                result["lone_writes"]["checked_volume_count"] == 0
+                for result in results.values() if result["lone_writes"]),
             "budget exceeded": int(peak_share > 1),
             "packets that the meters missed": sum(
                 record["missed_count"] for zone in zones.values() for record in zone.traffic)}}

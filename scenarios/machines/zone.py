@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -44,6 +45,7 @@ class Zone:
     """A pair is a segment, or a volume of the default layout, whose id it then has."""
 
     def __init__(self, directory: Path, name: str, writers: dict[str, Any]) -> None:
+        self.events = list(read_records(directory, "event"))
         self.health, self.recovery, self.listings, self.traffic, self.forecasts, pairs = (
             [record for record in read_records(directory, kind) if record["zone"] == name]
             for kind in ("health", "recovery", "members", "traffic", "forecast", "pair"))
@@ -79,18 +81,44 @@ class Zone:
                                     for writer in writers])
             for kind in ("write_stall", "read_stall")}
 
+    def find_lone_deadlines(
+        self, servers: Collection[str], start: float, end: float
+    ) -> dict[str, float]:
+        """Returns until when each pair is known to have kept its one member on `servers`.
+
+        Standbys replace members faster than a large zone can be listed. A pair also keeps its
+        members until its next cutover, whose event has the time of the commit.
+        """
+        server_set = set(servers)
+
+        def list_lone_pairs(time: float) -> set[str]:
+            return {pair_id for pair_id, names in self.get_members(time).items()
+                    if len(server_set.intersection(names)) == 1}
+
+        times = [listing["time"] for listing in self.listings]
+        listed_at = max((time for time in times if time < start), default=start)
+        initial_ids = list_lone_pairs(listed_at)
+        deadlines = {event["volume_id"]: min(event["time"], end)
+                     for event in sorted(self.events, key=itemgetter("time"), reverse=True)
+                     if event["event"] == "copy" and event["time"] >= listed_at
+                     and event["volume_id"] in initial_ids}
+        for time in times:
+            if start <= time <= end:
+                for pair_id in list_lone_pairs(time):
+                    deadlines[pair_id] = max(deadlines.get(pair_id, time), time)
+        return {pair_id: time - CLOCK_SKEW_SECONDS for pair_id, time in deadlines.items()}
+
     def count_lone_writes(self, servers: Collection[str], start: float, end: float) -> Counter[str]:
-        """Checks P3: a pair that is listed across the fault has been so since `start`.
+        """Checks P3. A volume counts as checked if it submitted a write while it had one copy.
 
         The records name no offsets, so segmented volumes are left out.
         """
         pair_counts = Counter(pair["volume_id"] for pair in self.pairs.values())
-        server_set = set(servers)
-        deadlines = {volume_id: listing["time"] - CLOCK_SKEW_SECONDS for listing in self.listings
-                     if start <= listing["time"] <= end
-                     for volume_id, names in self.get_members(listing["time"]).items()
-                     if volume_id in self.writers and pair_counts[volume_id] == 1
-                     and len(server_set.intersection(names)) == 1}
-        return Counter(checked_volume_count=len(deadlines), violation_count=sum(
-            start <= first and last <= deadline for volume_id, deadline in deadlines.items()
-            for first, last in self.writers[volume_id]["writes"]))
+        counts = Counter(checked_volume_count=0, violation_count=0)
+        for volume_id, deadline in self.find_lone_deadlines(servers, start, end).items():
+            if volume_id in self.writers and pair_counts[volume_id] == 1:
+                ends = [last for first, last in self.writers[volume_id]["writes"]
+                        if start <= first <= deadline]
+                counts.update(checked_volume_count=int(bool(ends)),
+                              violation_count=sum(last <= deadline for last in ends))
+        return counts

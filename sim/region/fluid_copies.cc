@@ -149,6 +149,7 @@ void FluidZone::begin_copy(std::size_t source, PairId id) {
       candidate->second.stored_bytes = static_cast<double>(get_volume(id).stored_bytes);
       candidate->second.missing_bytes = 0;
     }
+    candidate->second.missing_chunk_bytes = candidate->second.missing_bytes;
     candidate->second.abandoned_at.reset();
     copy.has_begun = true;
     copy.updated_at = now_;
@@ -248,7 +249,8 @@ std::uint64_t FluidZone::get_sequence(PairId id, Time time) const {
 double FluidZone::count_writes_after_watermark(PairId id, const Candidate& candidate) const {
   // A copy's watermark is about this much older than its data.
   constexpr double kWatermarkLagSeconds = 0.2;
-  return candidate.missing_bytes / kMeanWriteBytes +
+  return (candidate.missing_bytes - candidate.missing_chunk_bytes) / kMeanWriteBytes +
+         candidate.missing_chunk_bytes / kResumedBytesPerWrite +
          kWatermarkLagSeconds * get_volume(id).writes_per_second;
 }
 
@@ -272,6 +274,8 @@ void FluidZone::progress_copy(std::size_t source, PairId id, Copy& copy) {
   candidate.missing_bytes =
       std::clamp(candidate.missing_bytes + get_dirty_rate(id) * elapsed_seconds - sent_bytes, 0.0,
                  stored_bytes);
+  candidate.missing_chunk_bytes =
+      std::clamp(candidate.missing_chunk_bytes - sent_bytes, 0.0, candidate.missing_bytes);
 }
 
 void FluidZone::update_copy(std::size_t source, PairId id) {

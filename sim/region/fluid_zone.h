@@ -101,6 +101,8 @@ class FluidZone {
   struct Candidate {
     double missing_bytes = 0;  // Never copied, or written since.
     double stored_bytes = 0;
+    // The part of missing_bytes that is whole chunks, and so does not grow when the copy resumes.
+    double missing_chunk_bytes = 0;
     bool is_standby = false;
     bool is_reserved = true;  // It counts in its server's provisioned_bytes.
     std::optional<Time> abandoned_at;

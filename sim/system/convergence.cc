@@ -95,7 +95,7 @@ std::optional<Violation> check_space(const Zone& zone, const DurabilityChecker& 
   const auto awaits_operator = [&](const Replica& replica) {
     const Disposal disposal = replica.decide_release();
     return disposal >= Disposal::kKeepLaterWrites &&
-           durability.may_keep_copy(server, replica.get_record(),
+           durability.may_keep_copy(store.get_node_id(), replica.get_record(),
                                     disposal == Disposal::kKeepLaterWrites);
   };
   for (const auto& [id, images] : node->get_replicas().get_images().get_images()) {

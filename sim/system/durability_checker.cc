@@ -9,6 +9,10 @@
 namespace bulkhead::sim {
 namespace {
 
+std::array<NodeId, 2> get_member_node_ids(const pb::VolumeRecord& record) {
+  return {NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())};
+}
+
 ByteRange get_volume_range(const pb::VolumeRecord& pair) {
   return {get_segment_offset(pair), pair.size_bytes()};
 }
@@ -78,14 +82,14 @@ void DurabilityChecker::record_rollback(const ServerHost& server) {
   for (const VolumeId id : list_served_volumes(server)) forkable_ids_.insert(id);
 }
 
-bool DurabilityChecker::may_keep_copy(const ServerHost& server, const pb::ReplicaRecord& record,
+bool DurabilityChecker::may_keep_copy(NodeId node_id, const pb::ReplicaRecord& record,
                                       bool has_later_writes) const {
   const VolumeId id(record.config().volume_id());
   if (forkable_ids_.contains(id)) return true;
-  if (has_later_writes) return unproven_removals_.contains({id, server.get_name()});
+  if (has_later_writes) return unproven_removals_.contains({id, node_id});
   const Zone::RecordHistory& history = zone_.get_volumes().at(id);
   return count_cutovers(history) > PairHistory::kMaxCutoverCount ||
-         (rolled_back_servers_.contains(server.get_name()) &&
+         (rolled_back_servers_.contains(zone_.get_server(node_id).get_name()) &&
           has_uncommitted_cutover(record, history));
 }
 
@@ -216,8 +220,9 @@ void DurabilityChecker::handle_record(const Zone::RecordHistory& history) {
   } else {
     check_seal(record, previous);
   }
-  const auto previous_members = zone_.get_members(previous);
-  if (std::ranges::is_permutation(members, previous_members)) return;
+  // A cutover can replace a member with another node of the same server.
+  if (std::ranges::is_permutation(get_member_node_ids(record), get_member_node_ids(previous)))
+    return;
   record_removal(history);
   for (ServerHost* server : members) {
     if (!server->is_damaged()) audit_server(*server);
@@ -241,16 +246,17 @@ void DurabilityChecker::check_seal(const pb::VolumeRecord& record,
 // A copy inherits its source's lack of proof, so a restart of any earlier member counts.
 void DurabilityChecker::record_removal(const Zone::RecordHistory& history) {
   const VolumeId id(history.back().volume_id());
-  const auto members = zone_.get_members(history.back());
-  for (const ServerHost* removed : zone_.get_members(history[history.size() - 2])) {
+  const auto member_ids = get_member_node_ids(history.back());
+  for (const NodeId removed_id : get_member_node_ids(history[history.size() - 2])) {
+    const ServerHost* removed = &zone_.get_server(removed_id);
     const auto has_restarted = [&](const ServerHost* server) {
       return server != removed && server->get_start_time() > paired_times_[id];
     };
-    if (std::ranges::count(members, removed) == 0 &&
+    if (std::ranges::count(member_ids, removed_id) == 0 &&
         std::ranges::any_of(history, [&](const pb::VolumeRecord& record) {
           return std::ranges::any_of(zone_.get_members(record), has_restarted);
         })) {
-      unproven_removals_.emplace(id, removed->get_name());
+      unproven_removals_.emplace(id, removed_id);
     }
   }
 }

@@ -40,9 +40,9 @@ class DurabilityChecker {
   // Every acknowledged write of a live volume must be on some disk, whether or not of a member.
   void audit_last_copies();
 
-  // Whether the run's restarts, rollbacks and promotions explain why `server` keeps a copy with
+  // Whether the run's restarts, rollbacks and promotions explain why `node_id` keeps a copy with
   // this record for an operator. Any other such copy is leaked space.
-  [[nodiscard]] bool may_keep_copy(const ServerHost& server, const pb::ReplicaRecord& record,
+  [[nodiscard]] bool may_keep_copy(NodeId node_id, const pb::ReplicaRecord& record,
                                    bool has_later_writes) const;
   [[nodiscard]] bool has_acknowledged_write(VolumeId pair_id) const {
     return paired_times_.contains(pair_id) && paired_times_.at(pair_id) > Duration::zero();
@@ -69,8 +69,8 @@ class DurabilityChecker {
   std::map<VolumeId, std::uint64_t> restore_counts_;
   // Removed members that a rebuild has named again, because the victim had lost their replacement.
   std::set<std::pair<VolumeId, std::string>> reinstated_members_;
-  // The servers that a cutover which may have lacked proof has removed.
-  std::set<std::pair<VolumeId, std::string>> unproven_removals_;
+  // The nodes that a cutover which may have lacked proof has removed.
+  std::set<std::pair<VolumeId, NodeId>> unproven_removals_;
   // The start of each volume's latest acknowledged write. Its members were paired after that.
   std::map<VolumeId, Duration> paired_times_;
   // A disk, etcd or a promotion may have dropped a cutover or a write of these.

@@ -19,15 +19,16 @@ bool GrayFailure::is_tolerable(const Workload& workload, const DiskDamager& dama
          std::ranges::none_of(workload.zone.get_servers(), &ServerHost::is_damaged);
 }
 
-GrayFailure::GrayFailure(Workload& workload, std::vector<Guest*> guests)
+GrayFailure::GrayFailure(Workload& workload, std::vector<Guest*> guests, Duration disk_latency)
     : workload_(workload), guests_(std::move(guests)) {
   Random& random = workload.world.get_random();
-  const double slow_probability = random.draw_chance(0.5) ? 1 : 0.5;
+  const double slow_probability = disk_latency > 0ms || random.draw_chance(0.5) ? 1 : 0.5;
   for (const auto& server : workload.zone.get_servers()) {
     if (!random.draw_chance(slow_probability)) continue;
     Latency& latency = server->get_medium().get_options().latency;
     original_latencies_.emplace_back(server.get(), latency);
-    latency.minimum = latency.maximum = random.draw_duration(100ms, 400ms);
+    latency.minimum = latency.maximum =
+        disk_latency > 0ms ? disk_latency : random.draw_duration(100ms, 400ms);
     spdlog::debug("FAULT gray failure: the disk of {} takes {} ms", server->get_name(),
                   to_milliseconds(latency.minimum));
   }

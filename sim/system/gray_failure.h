@@ -15,7 +15,8 @@ class GrayFailure {
   // Whether the zone's other servers can take the volumes of any one, in a few seconds.
   [[nodiscard]] static bool is_tolerable(const Workload& workload, const DiskDamager& damager);
 
-  GrayFailure(Workload& workload, std::vector<Guest*> guests);
+  // Every disk gets `disk_latency`, unless it is 0 and the seed chooses.
+  GrayFailure(Workload& workload, std::vector<Guest*> guests, Duration disk_latency);
   GrayFailure(const GrayFailure&) = delete;
   GrayFailure& operator=(const GrayFailure&) = delete;
   ~GrayFailure();

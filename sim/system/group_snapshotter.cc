@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kMaxSimulatedGroupCount = 2;
 constexpr int kMaxMemberSnapshotCount = 4;
+constexpr double kGroupRevertProbability = 0.25;
 constexpr Duration kWriteChainDuration = std::chrono::milliseconds(150);
 
 // The volumes may be deleted, migrate or be served by two processes, and a loss of etcd may have
@@ -25,6 +26,7 @@ GroupSnapshotter::GroupSnapshotter(Workload& workload,
 void GroupSnapshotter::schedule_call() {
   workload_.world.schedule(random_.draw_duration({}, std::chrono::milliseconds(1500)), [this] {
     if (is_draining_) return;
+    if (!groups_.empty() && random_.draw_chance(kGroupRevertProbability) && begin_revert()) return;
     groups_.size() >= kMaxSimulatedGroupCount ? delete_group() : create_group();
   });
 }
@@ -70,6 +72,35 @@ void GroupSnapshotter::complete_group(const CreatedGroup& created) {
     tenant.get_snapshots().complete_snapshot(member.snapshot(), snapshots);
   }
   groups_.push_back(created);
+}
+
+bool GroupSnapshotter::begin_revert() {
+  const CreatedGroup& created = groups_.back();
+  for (const pb::SnapshotGroup::Member& member : created.group.members()) {
+    if (!created.members.at(VolumeId(member.volume_id()))->can_join_group_revert(member))
+      return false;
+  }
+  const auto attached_count = std::make_shared<std::size_t>(created.members.size());
+  for (const auto& [id, tenant] : created.members) {
+    tenant->begin_group_revert([this, created, attached_count] {
+      if (--*attached_count == 0) revert_group(created);
+    });
+  }
+  return true;
+}
+
+void GroupSnapshotter::revert_group(const CreatedGroup& created) {
+  pb::ControllerRequest request;
+  request.mutable_snapshot_group()->set_action(pb::SnapshotGroupRequest::REVERT);
+  request.mutable_snapshot_group()->set_group_id(created.group.group_id());
+  call_controller(request, created.members, [this, created](const auto& reply) {
+    spdlog::debug("REVERTED group {:016x}", created.group.group_id());
+    workload_.counters.group_revert_count += reply.ok() ? 1 : 0;
+    for (const pb::SnapshotGroup::Member& member : created.group.members()) {
+      created.members.at(VolumeId(member.volume_id()))
+          ->finish_group_revert(member.snapshot(), reply.ok());
+    }
+  });
 }
 
 void GroupSnapshotter::delete_group() {

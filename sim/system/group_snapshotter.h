@@ -4,8 +4,8 @@
 
 namespace bulkhead::sim {
 
-// Takes and deletes group snapshots of the tenants' volumes, while those go through their life
-// cycles. Each tenant checks its part, and may revert to it or clone it.
+// Takes, reverts and deletes group snapshots of the tenants' volumes, while those go through their
+// life cycles. Each tenant checks its part, and may revert to it or clone it.
 class GroupSnapshotter {
  public:
   GroupSnapshotter(Workload& workload, const std::vector<std::unique_ptr<Tenant>>& tenants);
@@ -24,6 +24,9 @@ class GroupSnapshotter {
   void schedule_call();
   void create_group();
   void complete_group(const CreatedGroup& created);
+  // Returns false if a volume of the newest group is busy, or no longer has its snapshot.
+  bool begin_revert();
+  void revert_group(const CreatedGroup& created);
   void delete_group();
   void call_controller(pb::ControllerRequest request, const Members& members,
                        const Continuation& continuation);

@@ -164,6 +164,8 @@ void Guest::start_read(ByteRange range) {
                       writer_number != writer_number_)
                     return;
                   ++context_.counters.read_count;
+                  context_.read_proofs.check_read(agent_->process.get_identity().name,
+                                                  get_volume_id(), start_time);
                   if (const auto violation =
                           context_.model.complete_read(read, settling_number, data->as_span())) {
                     context_.verdict.report(*violation);

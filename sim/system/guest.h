@@ -6,6 +6,7 @@
 #include "client/attachment_document.h"
 #include "client/group_cut_table.h"
 #include "sim/system/durability_checker.h"
+#include "sim/system/read_proof_checker.h"
 
 namespace bulkhead::sim {
 
@@ -41,6 +42,7 @@ struct IoCounters {
   std::uint64_t revert_count = 0;
   std::uint64_t clone_count = 0;
   std::uint64_t group_count = 0;
+  std::uint64_t group_revert_count = 0;
 };
 
 // What the guests of one volume share.
@@ -48,6 +50,7 @@ struct GuestContext {
   World& world;
   Verdict& verdict;
   DurabilityChecker& durability;
+  ReadProofChecker& read_proofs;
   const IoProfile& profile;
   IoCounters& counters;
   VolumeModel& model;

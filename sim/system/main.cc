@@ -26,16 +26,17 @@ int run_and_summarize(const RunnerOptions& options) {
              failure_count, seconds, static_cast<double>(seed_count) / seconds, options.job_count);
   fmt::print(
       "{} simulated seconds, {} events, {} faults, {} reads, {} writes, {} failovers, {} cutovers, "
-      "{} reverts, {} clones, {} group snapshots, {} disk audits, {} chunks of standbys compared, "
+      "{} reverts, {} clones, {} group snapshots, {} group reverts, {} disk audits, {} chunks of "
+      "standbys compared, "
       "{} standbys promoted "
       "by an operator, {} restores of etcd, "
       "{} runs with an overcommitted "
       "disk, {} with a full one\n",
       total.simulated_milliseconds / 1000, total.event_count, total.fault_count, total.read_count,
       total.write_count, total.failover_count, total.cutover_count, total.revert_count,
-      total.clone_count, total.group_count, total.audit_count, total.standby_chunk_count,
-      total.standby_promotion_count, total.restore_count, total.overcommitted_run_count,
-      total.full_disk_run_count);
+      total.clone_count, total.group_count, total.group_revert_count, total.audit_count,
+      total.standby_chunk_count, total.standby_promotion_count, total.restore_count,
+      total.overcommitted_run_count, total.full_disk_run_count);
   return failure_count > 0 ? 1 : 0;
 }
 
@@ -62,6 +63,9 @@ int run_command(int argc, char** argv) {
   app.add_option("--scale", options.simulation.scale_name,
                  "Use only these sizes of servers and volumes")
       ->check(CLI::IsMember(list_scale_names()));
+  app.add_option("--gray-disk-ms", options.simulation.gray_disk_milliseconds,
+                 "End with a gray failure in which every disk has this latency")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--only-check", options.simulation.only_check,
                  "Ignore the failures of all other checks");
   auto* replay = app.add_option("--replay", replayed_seed, "Run one seed and print its trace");

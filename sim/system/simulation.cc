@@ -169,6 +169,7 @@ class Simulation {
       : world_(seed),
         random_(world_.get_random()),
         scale_(draw_scale(random_, options)),
+        gray_disk_latency_(std::chrono::milliseconds(options.gray_disk_milliseconds)),
         verdict_(options.only_check),
         zone_(world_, verdict_, draw_zone_options(random_, scale_)),
         tracer_(world_, zone_, options.log_level),
@@ -269,7 +270,7 @@ class Simulation {
       return durability_.audit_last_copies();
     }
     if (!wait_for_recovery()) return;
-    if (random_.draw_chance(kGrayFailureProbability) &&
+    if ((gray_disk_latency_ > 0ms || random_.draw_chance(kGrayFailureProbability)) &&
         GrayFailure::is_tolerable(workload_, faults_.get_damager())) {
       run_gray_failure();
       if (!wait_for_recovery()) return;
@@ -403,7 +404,7 @@ class Simulation {
   }
 
   void run_gray_failure() {
-    GrayFailure failure(workload_, list_drained_guests());
+    GrayFailure failure(workload_, list_drained_guests(), gray_disk_latency_);
     run_for(random_.draw_duration(2s, 10s));
     failure.fail_server();
     wait_until_clear([&] { return failure.find_stall(); }, kGrayFailureTimeout);
@@ -526,6 +527,7 @@ class Simulation {
         .revert_count = workload_.counters.revert_count,
         .clone_count = workload_.counters.clone_count,
         .group_count = workload_.counters.group_count,
+        .group_revert_count = workload_.counters.group_revert_count,
         .overcommitted_run_count = space_.has_seen_overcommitment() ? 1U : 0U,
         .full_disk_run_count = space_.has_seen_full_disk() ? 1U : 0U,
         .standby_chunk_count = standby_chunk_count_,
@@ -546,6 +548,7 @@ class Simulation {
   World world_;
   Random& random_;
   const Scale& scale_;
+  const Duration gray_disk_latency_;
   Verdict verdict_;
   Zone zone_;
   Tracer tracer_;
@@ -577,6 +580,7 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   revert_count += other.revert_count;
   clone_count += other.clone_count;
   group_count += other.group_count;
+  group_revert_count += other.group_revert_count;
   overcommitted_run_count += other.overcommitted_run_count;
   full_disk_run_count += other.full_disk_run_count;
   standby_chunk_count += other.standby_chunk_count;

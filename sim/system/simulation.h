@@ -22,6 +22,7 @@ struct Statistics {
   std::uint64_t revert_count = 0;
   std::uint64_t clone_count = 0;
   std::uint64_t group_count = 0;
+  std::uint64_t group_revert_count = 0;
   std::uint64_t overcommitted_run_count = 0;
   std::uint64_t full_disk_run_count = 0;  // A write waited for credit that no disk could give.
   std::uint64_t standby_chunk_count = 0;  // Compared with a member's.
@@ -45,6 +46,8 @@ struct SimulationOptions {
   bool is_scripted = false;
   // One of list_scale_names(). If empty, the seed chooses.
   std::string scale_name;
+  // If not 0, each run that tolerates a gray failure has one, in which every disk has this latency.
+  std::int64_t gray_disk_milliseconds = 0;
   // If not empty, the failures of all other checks are ignored.
   std::string only_check;
   spdlog::level::level_enum log_level = spdlog::level::off;

@@ -156,7 +156,7 @@ void Tenant::create_volume() {
     if (!reply.ok()) return create_volume();
     volume_id_ = VolumeId(reply->volume().config().volume_id());
     contexts_.push_back({workload_.world, workload_.verdict, workload_.durability,
-                         workload_.io_profile, workload_.counters,
+                         workload_.read_proofs, workload_.io_profile, workload_.counters,
                          workload_.durability.add_volume(volume_id_)});
     attach_volume();
   });
@@ -265,11 +265,14 @@ Duration Tenant::draw_action_delay() {
 void Tenant::schedule_action() {
   if (!obsolete_volume_ids_.empty()) return delete_obsolete_volume();
   pending_action_.clear();
-  workload_.world.schedule(draw_action_delay(), [this] { run_action(); });
+  workload_.world.schedule(draw_action_delay(), [this, number = action_number_] {
+    if (number == action_number_) run_action();
+  });
 }
 
 void Tenant::run_action() {
   if (has_rebuild_ended_attachment_) return replace_attachment();
+  if (on_detached_for_group_) return begin_detach(/*is_deleting=*/false);
   if (is_draining_) {
     workload_.world.schedule(1s, [this] { run_action(); });
     return;
@@ -324,6 +327,11 @@ void Tenant::detach_volume(bool is_forced, bool is_deleting) {
       former_guests_.push_back(std::move(guest_));
     }
     guest_.reset();
+    if (on_detached_for_group_) {
+      pending_action_ = "group revert";
+      contexts_.back().model.begin_revert();
+      return std::exchange(on_detached_for_group_, nullptr)();
+    }
     if (const double probability = workload_.tenant_profile.snapshot_probability;
         probability > 0 && !is_deleting && !is_in_group_call_ && random_.draw_chance(probability)) {
       return change_snapshots([this] { use_snapshot(); });
@@ -394,7 +402,10 @@ void Tenant::undelete_volume() {
   request.mutable_undelete_volume()->set_new_name(
       fmt::format("{}-restored-{}", name_, request_count_));
   call_controller(request, [this](const auto& reply) {
-    absl::IsNotFound(reply.status()) ? create_volume() : attach_volume();
+    // A purge for space may be lost with etcd. EtcdRestorer then repeats it.
+    const bool is_purged =
+        absl::IsNotFound(reply.status()) || workload_.zone.was_deleted_before_restore(volume_id_);
+    is_purged ? create_volume() : attach_volume();
   });
 }
 

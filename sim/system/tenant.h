@@ -54,6 +54,7 @@ struct Workload {
   std::size_t pending_call_count = 0;
   std::set<VolumeId> created_volume_ids;  // Their create has returned success.
   std::set<VolumeId> purged_volume_ids;   // Their purge has returned success.
+  ReadProofChecker read_proofs{world, verdict, zone};
 };
 
 inline constexpr const char* kGroupTenantName = "group-tenant";
@@ -79,6 +80,11 @@ class Tenant {
   [[nodiscard]] bool can_join_group_call() const;
   void begin_group_call();
   void finish_group_call() { is_in_group_call_ = false; }
+  [[nodiscard]] bool can_join_group_revert(const pb::SnapshotGroup::Member& member) const;
+  // Detaches the volume, and leaves it so until finish_group_revert().
+  void begin_group_revert(std::function<void()> on_detached);
+  // After an error, the volume reverts by itself, because its content is then unknown.
+  void finish_group_revert(const pb::SnapshotList::Snapshot& snapshot, bool is_reverted);
   [[nodiscard]] int count_snapshots() const {
     return get_history().back().snapshots().entries_size();
   }
@@ -120,7 +126,11 @@ class Tenant {
   // Each of these ends by attaching the volume, or the clone that replaces it.
   void use_snapshot();
   void revert_volume(const pb::SnapshotPlan::Entry& snapshot);
-  void send_revert(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t erase_count);
+  // `erase_count` is etcd's at the first attempt. Without it, every refusal is repeated.
+  void send_revert(const pb::SnapshotPlan::Entry& snapshot,
+                   std::optional<std::uint64_t> erase_count);
+  // `cut_id` is empty after a refusal.
+  void finish_revert(std::optional<std::uint64_t> cut_id);
   void create_clones(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t remaining_count,
                      std::vector<VolumeId> clone_ids);
   void replace_by_clone(std::vector<VolumeId> clone_ids);
@@ -151,6 +161,8 @@ class Tenant {
   // Force-detached guests, which keep issuing I/O until they learn of it.
   std::vector<std::unique_ptr<Guest>> former_guests_;
   std::string pending_action_;
+  std::uint64_t action_number_ = 0;  // Raising it cancels the scheduled action.
+  std::function<void()> on_detached_for_group_;
   std::set<std::pair<VolumeId, std::uint64_t>> deleted_snapshot_ids_;
   std::map<VolumeId, std::uint64_t> resized_sizes_;  // Of the last resize that returned success.
   bool has_rebuild_ended_attachment_ = false;

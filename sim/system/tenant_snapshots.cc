@@ -57,6 +57,27 @@ void Tenant::begin_group_call() {
   snapshots_.begin_snapshot(volume_id_, contexts_.back().model);
 }
 
+bool Tenant::can_join_group_revert(const pb::SnapshotGroup::Member& member) const {
+  return pending_action_.empty() && !has_rebuild_ended_attachment_ &&
+         volume_id_ == member.volume_id() &&
+         snapshots_.find_content(member.snapshot().cut_id()) != nullptr;
+}
+
+void Tenant::begin_group_revert(std::function<void()> on_detached) {
+  is_in_group_call_ = true;
+  on_detached_for_group_ = std::move(on_detached);
+  ++action_number_;
+  run_action();
+}
+
+void Tenant::finish_group_revert(const pb::SnapshotList::Snapshot& snapshot, bool is_reverted) {
+  if (is_reverted) return finish_revert(snapshot.cut_id());
+  pb::SnapshotPlan::Entry entry;
+  entry.set_cut_id(snapshot.cut_id());
+  *entry.mutable_label() = snapshot.label();
+  send_revert(entry, std::nullopt);
+}
+
 void Tenant::follow_restarted_agent() {
   if (pending_action_.empty() && guest_->get_agent() != draw_agent()) guest_->reopen(draw_agent());
 }
@@ -86,7 +107,8 @@ void Tenant::revert_volume(const pb::SnapshotPlan::Entry& snapshot) {
 
 // A refusal must leave the content unchanged, unless the volume refuses an attach, or etcd has lost
 // the outcome of an earlier attempt. The revert is then repeated.
-void Tenant::send_revert(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t erase_count) {
+void Tenant::send_revert(const pb::SnapshotPlan::Entry& snapshot,
+                         std::optional<std::uint64_t> erase_count) {
   auto on_reply = [this, snapshot, erase_count](const Result<pb::ControllerReply>& reply) {
     spdlog::debug("REVERTED volume {}: {}", volume_id_, reply.status().ToString());
     if (!reply.ok() && (erase_count != workload_.zone.get_etcd().get_erase_count() ||
@@ -96,13 +118,16 @@ void Tenant::send_revert(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t 
       });
       return;
     }
-    workload_.counters.revert_count += reply.ok() ? 1 : 0;
-    contexts_.back().model.finish_revert(reply.ok() ? snapshots_.find_content(snapshot.cut_id())
-                                                    : nullptr);
-    attach_volume();
+    finish_revert(reply.ok() ? std::optional(snapshot.cut_id()) : std::nullopt);
   };
   call_controller(make_snapshot_request(pb::ChangeSnapshot::REVERT, snapshot.label().name()),
                   on_reply);
+}
+
+void Tenant::finish_revert(std::optional<std::uint64_t> cut_id) {
+  workload_.counters.revert_count += cut_id ? 1 : 0;
+  contexts_.back().model.finish_revert(cut_id ? snapshots_.find_content(*cut_id) : nullptr);
+  attach_volume();
 }
 
 void Tenant::create_clones(const pb::SnapshotPlan::Entry& snapshot, std::uint64_t remaining_count,
@@ -132,7 +157,7 @@ void Tenant::replace_by_clone(std::vector<VolumeId> clone_ids) {
   std::swap(volume_id_, clone_ids.back());
   const std::uint64_t writer_count = contexts_.back().writer_count;
   contexts_.push_back({workload_.world, workload_.verdict, workload_.durability,
-                       workload_.io_profile, workload_.counters,
+                       workload_.read_proofs, workload_.io_profile, workload_.counters,
                        workload_.durability.get_model(volume_id_), 0, writer_count});
   obsolete_volume_ids_ = std::move(clone_ids);
   attach_volume();

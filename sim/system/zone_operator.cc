@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "placement/scheduler.h"
 #include "protocol/segment_layout.h"
 #include "protocol/volume_operation.h"
 #include "replication/replica_record.h"
@@ -16,44 +17,90 @@ bool needs_discard(const Replica& replica) {
   return replica.decide_release() >= Disposal::kKeepLaterWrites;
 }
 
-// Whether the shard keeps copies that only an operator may discard, and lacks the space to become a
-// member of the pair because of them. Its own former member of that pair would become an image.
-bool is_filled_by_kept_copies(const Shard& shard, const pb::VolumeRecord& record) {
+// The copies that only an operator may discard.
+std::vector<const Replica*> list_kept_copies(const Shard& shard) {
   ReplicaTable& replicas = shard.get_node()->get_replicas();
-  const Store& store = *shard.get_store();
-  const PairId id(record.volume_id());
-  if (const Replica* copy = replicas.find_replica(id); copy != nullptr && needs_discard(*copy)) {
-    return store.get_free_bytes() <
-           get_provisioned_size(copy->get_stored().size, /*is_reserved=*/false) +
-               store.get_stored_bytes(id);
-  }
-  std::uint64_t kept_bytes = 0;
-  const auto add_copy = [&](const Replica& copy) {
-    if (needs_discard(copy)) kept_bytes += round_up(copy.get_stored().size, kChunkSize);
+  std::vector<const Replica*> copies;
+  const auto add_if_kept = [&](const Replica& copy) {
+    if (needs_discard(copy)) copies.push_back(&copy);
   };
-  for (const auto& [other_id, replica] : replicas.get_replicas()) add_copy(replica);
-  for (const auto& [other_id, images] : replicas.get_images().get_images())
-    std::ranges::for_each(images, add_copy);
-  return store.get_free_bytes() < record.size_bytes() &&
-         store.get_free_bytes() + kept_bytes >= record.size_bytes();
+  for (const auto& [id, replica] : replicas.get_replicas()) add_if_kept(replica);
+  for (const auto& [id, images] : replicas.get_images().get_images())
+    std::ranges::for_each(images, add_if_kept);
+  return copies;
 }
 
-// The README's known issue: kept copies leave no space for the re-mirror on any possible target.
-bool is_blocked_by_kept_copies(const Zone& zone, const pb::VolumeRecord& record,
-                               const ServerHost& lost_server) {
-  if (record.is_deleted()) return false;
-  const auto [primary, mirror] = zone.get_members(record);
-  if (primary != &lost_server && mirror != &lost_server) return false;
-  const std::string& source_rack = (primary == &lost_server ? mirror : primary)->get_options().rack;
-  const auto is_filled = [&](const Shard* shard) {
-    return is_filled_by_kept_copies(*shard, record);
-  };
-  std::vector<const Shard*> targets;
-  for (const auto& server : zone.get_servers()) {
-    if (server.get() != &lost_server && server->get_options().rack != source_rack)
-      std::ranges::copy(server->list_shards(), std::back_inserter(targets));
+// What the shard needs to become a member of the pair. Its own former or stale member of that pair
+// would become an image.
+std::uint64_t compute_needed_bytes(const Shard& shard, const pb::VolumeRecord& record) {
+  const PairId id(record.volume_id());
+  const Replica* copy = shard.get_node()->get_replicas().find_replica(id);
+  return copy != nullptr && (needs_discard(*copy) || copy->is_member())
+             ? get_provisioned_size(copy->get_stored().size, /*is_reserved=*/false) +
+                   shard.get_store()->get_stored_bytes(id)
+             : get_provisioned_size(record.size_bytes(), /*is_reserved=*/true);
+}
+
+// After all evictions.
+std::uint64_t compute_free_bytes(const Shard& shard) {
+  return shard.get_node()->get_replicas().get_space().compute_unreserved_bytes();
+}
+
+// The server's largest kept copy, or null unless the kept copies are why it is no target.
+const Replica* find_blocking_copy(const ServerHost& server, const pb::VolumeRecord& record) {
+  std::uint64_t kept_bytes = 0;
+  std::uint64_t largest_bytes = 0;
+  const Replica* largest_copy = nullptr;
+  for (const Shard* shard : server.list_shards()) {
+    std::vector<PairId> store_ids;
+    for (const Replica* copy : list_kept_copies(*shard)) {
+      const std::uint64_t byte_count = shard->get_store()->compute_releasable_bytes(
+          {&store_ids.emplace_back(copy->get_store_id()), 1});
+      if (byte_count < largest_bytes) continue;
+      largest_bytes = byte_count;
+      largest_copy = copy;
+    }
+    kept_bytes += shard->get_store()->compute_releasable_bytes(store_ids);
   }
-  return !targets.empty() && std::ranges::all_of(targets, is_filled);
+  const auto has_space_after_discards = [&](const Shard* shard) {
+    return compute_free_bytes(*shard) + kept_bytes >= compute_needed_bytes(*shard, record);
+  };
+  return std::ranges::any_of(server.list_shards(), has_space_after_discards) ? largest_copy
+                                                                             : nullptr;
+}
+
+bool is_waiting_for_kept_copy(const Zone& zone, PairId id) {
+  const placement::Scheduler* scheduler = zone.find_scheduler();
+  const placement::Task* task =
+      scheduler == nullptr ? nullptr : scheduler->get_queue().find_task(id);
+  return task != nullptr && task->is_degraded() &&
+         task->wait_reason == placement::WaitReason::kKeptCopy;
+}
+
+bool has_intact_member(const ServerHost& server, PairId id) {
+  return std::ranges::any_of(server.list_shards(), [&](const Shard* shard) {
+    const Replica* replica = shard->get_node()->get_replicas().find_replica(id);
+    return replica != nullptr && replica->is_member() && replica->is_intact();
+  });
+}
+
+// The servers that could replace the pair's lost or stale member, if none of them has the space.
+std::vector<const ServerHost*> list_full_targets(const Zone& zone, const pb::VolumeRecord& record) {
+  if (record.is_deleted()) return {};
+  const auto [primary, mirror] = zone.get_members(record);
+  const PairId id(record.volume_id());
+  const bool is_primary_intact = has_intact_member(*primary, id);
+  if (is_primary_intact == has_intact_member(*mirror, id)) return {};
+  const std::string& source_rack = (is_primary_intact ? primary : mirror)->get_options().rack;
+  std::vector<const ServerHost*> targets;
+  for (const auto& server : zone.get_servers()) {
+    if (server->is_disabled() || server->get_options().rack == source_rack) continue;
+    for (const Shard* shard : server->list_shards()) {
+      if (compute_free_bytes(*shard) >= compute_needed_bytes(*shard, record)) return {};
+    }
+    targets.push_back(server.get());
+  }
+  return targets;
 }
 
 }  // namespace
@@ -143,7 +190,7 @@ void ZoneOperator::begin_cleanup() {
     remove_lost_victim();
   }
   if (is_victim_lost_) world_.schedule(10s, [this] { remove_awaited_victim(); });
-  if (is_victim_lost_) world_.schedule(2min, [this] { add_capacity_for_kept_copies(); });
+  world_.schedule(2min, [this] { discard_blocking_copy(); });
   if (was_restored) world_.schedule(30s, [this] { repeat_lost_promotions(); });
   if (was_restored && damager_.get_victim().is_damaged())
     world_.schedule(2min, [this] { promote_unwritten_volumes(); });
@@ -163,15 +210,10 @@ std::size_t ZoneOperator::discard_kept_copies() {
   std::size_t copy_count = 0;
   for (const auto& server : zone_.get_servers()) {
     for (const Shard* shard : server->list_shards()) {
-      ReplicaTable& replicas = shard->get_node()->get_replicas();
-      const auto discard_if_kept = [&](const Replica& replica) {
-        if (!needs_discard(replica)) return;
-        discard_copy(*server, replica);
+      for (const Replica* copy : list_kept_copies(*shard)) {
+        discard_copy(*server, *copy);
         ++copy_count;
-      };
-      for (const auto& [id, replica] : replicas.get_replicas()) discard_if_kept(replica);
-      for (const auto& [id, images] : replicas.get_images().get_images())
-        std::ranges::for_each(images, discard_if_kept);
+      }
     }
   }
   return copy_count;
@@ -270,12 +312,18 @@ void ZoneOperator::remove_lost_victim() {
   });
 }
 
-// It uses the disks' state and not placement's reason, so that a wrong `kept_copy` is a failure.
-void ZoneOperator::add_capacity_for_kept_copies() {
+// The README's known issue. Placement's reason and the disks' state must agree, so that a wrong
+// `kept_copy` is a failure, and so is a shortage with another cause. Each call discards at most one
+// copy, so the discards end as soon as a target has the space.
+void ZoneOperator::discard_blocking_copy() {
+  world_.schedule(5s, [this] { discard_blocking_copy(); });
   for (const auto& [id, history] : zone_.get_volumes()) {
-    if (!is_blocked_by_kept_copies(zone_, history.back(), damager_.get_victim())) continue;
-    spdlog::debug("ADD CAPACITY for volume {}, whose targets keep copies", id);
-    return add_capacity();
+    const pb::VolumeRecord& record = history.back();
+    if (!is_waiting_for_kept_copy(zone_, PairId(record.volume_id()))) continue;
+    for (const ServerHost* target : list_full_targets(zone_, record)) {
+      if (const Replica* copy = find_blocking_copy(*target, record))
+        return discard_copy(*target, *copy);
+    }
   }
 }
 

@@ -52,7 +52,7 @@ class ZoneOperator {
   void promote_unwritten_volumes();
   void remove_lost_victim();
   void remove_awaited_victim();
-  void add_capacity_for_kept_copies();
+  void discard_blocking_copy();
   void add_capacity();
   void deny_old_disks(const pb::WitnessRequest& statement);
   void discard_copy(const ServerHost& server, const Replica& copy);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/host_link_window.h"
+
 namespace bulkhead {
 
 ExportThread::ExportThread(IoContext context, std::uint64_t lock_id, const SealingKey& sealing_key)
@@ -9,7 +11,11 @@ ExportThread::ExportThread(IoContext context, std::uint64_t lock_id, const Seali
       client_(*context_.loop, *context_.network, lock_id),
       memory_pool_(*context_.loop),
       thread_([this] { run(); }) {
-  context_.loop->post([this, sealing_key] { client_.set_sealing_key(sealing_key); });
+  static const auto process_window = std::make_shared<HostLinkWindow>();
+  context_.loop->post([this, sealing_key] {
+    client_.set_sealing_key(sealing_key);
+    client_.set_host_link_window(process_window);
+  });
 }
 
 // The kernel's removal of a device waits for this thread's answers, and the thread's exit waits for

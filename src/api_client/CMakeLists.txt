@@ -1,4 +1,4 @@
-bulkhead_add_component(api_client DEPENDS bulkhead_http nlohmann_json::nlohmann_json)
+bulkhead_add_component(api_client DEPENDS bulkhead_http bulkhead_protocol nlohmann_json::nlohmann_json)
 
 if(BUILD_TESTING)
   foreach(example attach_volume clone_volume)

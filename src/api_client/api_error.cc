@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/error.h"
+
 namespace bulkhead {
 namespace {
 
@@ -49,7 +51,9 @@ Status decode_api_error(const nlohmann::json& error) {
   if (kind == kErrorKinds.end()) {
     return make_error(StatusCode::kInternal, "{}\n{}", cause, error.value("remedy", ""));
   }
-  return make_error(kind->code, "{}{}{}", cause, kind->remedy.empty() ? "" : "\n", kind->remedy);
+  return add_reason(
+      make_error(kind->code, "{}{}{}", cause, kind->remedy.empty() ? "" : "\n", kind->remedy),
+      kind->api_code == "pending" ? pb::Error::OPERATION_PENDING : pb::Error::NONE);
 }
 
 }  // namespace bulkhead

@@ -171,7 +171,8 @@ Status apply_label_assignments(const std::vector<std::string>& assignments, json
     const std::size_t separator = text.find('=');
     if (separator == std::string::npos) {
       return make_error(StatusCode::kInvalidArgument,
-                        "the label {:?} has no '='\nWrite KEY=VALUE, or KEY= to remove it.", text);
+                        "the label {:?} has no '='\nWrite KEY=VALUE{}.", text,
+                        labels.contains(text) ? ", or KEY= to remove it" : "");
     }
     const std::string key = text.substr(0, separator);
     labels[key] = text.substr(separator + 1);

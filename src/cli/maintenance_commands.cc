@@ -205,6 +205,7 @@ std::string format_stop_forecast(const json& forecast) {
        {"Fill of the remaining servers",
         fmt::format("{:.0f}%", 100 * forecast.value("remaining_fill", 0.0))},
        {"Longest write stall", format_seconds_field(forecast, "expected_stall_seconds")},
+       {"  if the leading controller stops too", "about 3 s more, for an election"},
        {"Would need a whole copy", format_field(forecast, "full_copy_count")},
        {"Would stall over 30 s", format_field(forecast, "long_stall_count")},
        {"Could not be copied", format_field(forecast, "no_target_count")},

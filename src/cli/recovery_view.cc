@@ -50,8 +50,8 @@ std::string format_recovery_status(const json& status) {
   for (const auto& [reason, count] : status.at("queued_count_by_reason").items()) {
     if (count != 0) rows.push_back({"  " + reason, count.dump()});
   }
-  rows.push_back({"Degraded volumes", format_field(status, "degraded_count")});
-  rows.push_back({"Waiting writers", format_field(status, "waiting_writer_count")});
+  rows.push_back({"Lacking a replica", format_field(status, "degraded_count")});
+  rows.push_back({"Writers waiting for a copy", format_field(status, "waiting_writer_count")});
   if (status.value("shared_rack_count", 0) != 0) {
     rows.push_back({"Both replicas in one rack", format_field(status, "shared_rack_count")});
   }

@@ -69,8 +69,8 @@ Status remove_server(const CliSession& session) {
       add_remedy(session.api.call({"DELETE", get_server_target(session, name) + query}),
                  StatusCode::kFailedPrecondition, remedy)
           .status());
-  if (const json* server = find_by_name(list.at("servers"), name);
-      server != nullptr && !server->at("is_up") && get_up_shard_count(*server) > 0) {
+  const json* server = find_by_name(list.at("servers"), name);
+  if (server != nullptr && !server->at("is_up") && get_up_shard_count(*server) > 0) {
     return print_result(session.arguments, {{"name", name}},
                         fmt::format("Removed the failed disks of {}, which keeps running.", name));
   }
@@ -86,7 +86,11 @@ Status remove_server(const CliSession& session) {
     print_note(fmt::format(
         "warning: if a server named {} joins again, run `bulkhead server resume` for it", name));
   }
-  return print_result(session.arguments, {{"name", name}}, fmt::format("Removed {}.", name));
+  std::string text = fmt::format("Removed {}.", name);
+  if (server != nullptr && (server->at("primary_count") != 0 || server->at("mirror_count") != 0)) {
+    text += " `bulkhead server list` shows it as down until its replicas are replaced.";
+  }
+  return print_result(session.arguments, {{"name", name}}, text);
 }
 
 }  // namespace

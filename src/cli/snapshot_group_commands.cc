@@ -3,6 +3,7 @@
 #include "cli/snapshot_resolver.h"
 #include "cli/volume_view.h"
 #include "common/names.h"
+#include "common/volume_id.h"
 #include "protocol/group_limits.h"
 
 namespace bulkhead {
@@ -45,16 +46,38 @@ std::string format_snapshot_groups(const json& result) {
   return format_table(rows);
 }
 
+// If SNAPSHOT is omitted, the first volume is parsed as SNAPSHOT and the group would lack it.
+Status check_group_name(const CliSession& session, const std::string& name, const json& member,
+                        const json& member_ids) {
+  BULKHEAD_RETURN_IF_ERROR(check_name("snapshot name", name));
+  const std::string target =
+      parse_volume_id(name).ok()
+          ? "/v1/volumes/" + name
+          : make_zone_target(format_field(member, "zone"),
+                             fmt::format("/volumes/{}?tenant={}", name,
+                                         encode_url_component(format_field(member, "tenant"))));
+  const Result<json> volume = session.api.call({"GET", target});
+  if (!volume.ok()) return absl::IsNotFound(volume.status()) ? Status() : volume.status();
+  if (std::ranges::find(member_ids, volume->at("id")) != member_ids.end()) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "the snapshot name {:?} names a volume that the group would not include\n"
+                    "Pass the snapshot name first, and then all volumes. Use another snapshot name "
+                    "to exclude that volume.",
+                    name);
+}
+
 Status create_snapshot_group(const CliSession& session) {
   const std::vector<std::string> names = session.arguments.get_list("VOLUME");
   BULKHEAD_RETURN_IF_ERROR(check_group_volume_count(names.size()));
   json body{{"name", session.arguments.get_text("SNAPSHOT")}};
-  std::string zone;
+  json first_volume;
   for (const std::string& name : names) {
     BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_named_volume(session, name, UncertainName::kRefuse));
-    if (zone.empty()) zone = format_field(volume, "zone");
+    if (first_volume.is_null()) first_volume = volume;
     body["volumes"].push_back(volume.at("id"));
   }
+  BULKHEAD_RETURN_IF_ERROR(check_group_name(session, body["name"], first_volume, body["volumes"]));
+  const std::string zone = format_field(first_volume, "zone");
   BULKHEAD_ASSIGN_OR_RETURN(
       group, session.api.call({"POST", make_zone_target(zone, "/snapshot-groups"), body}));
   return print_result(

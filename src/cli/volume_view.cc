@@ -130,6 +130,12 @@ std::string format_recovery(const json& entry) {
   std::string text = format_field(entry, "explanation") + "\n";
   const std::string command = format_field(entry, "suggested_command");
   if (!command.empty()) text += fmt::format("  {}\n", command);
+  // The table's columns describe the replacement of a member.
+  if (entry.at("purpose") == "standby") {
+    return entry.at("is_active") ? fmt::format("Its standby on {} receives data.\n",
+                                               format_field(entry, "target_server"))
+                                 : "The copy to its standby waits. " + text;
+  }
   return text + "\n" + format_recovery_entries(json::array({entry}));
 }
 
@@ -350,7 +356,9 @@ std::string format_explanation(const json& explanation) {
     text +=
         fmt::format("The state of its recovery is unknown: {}.\n", format_field(error, "cause"));
   } else if (const json& entry = explanation.at("recovery"); !entry.is_null()) {
-    text += format_recovery(entry);
+    const json standby = explanation.value("standby_status", json());
+    const bool is_standby_current = !standby.is_null() && standby.at("state") == "current";
+    if (entry.at("purpose") != "standby" || !is_standby_current) text += format_recovery(entry);
   }
   if (std::ranges::any_of(
           volume.value("pending_operations", json::array()),

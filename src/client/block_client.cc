@@ -240,6 +240,11 @@ BlockClient::BlockClient(Runtime& runtime, Network& network, std::uint64_t lock_
 
 BlockClient::~BlockClient() = default;
 
+void BlockClient::set_host_link_window(std::shared_ptr<HostLinkWindow> window) {
+  BULKHEAD_CHECK(context_->links.empty() && context_->sessions.empty());
+  context_->host_window = std::move(window);
+}
+
 void BlockClient::set_sealing_key(const SealingKey& key) {
   sealing_key_ = std::make_unique<SealingKey>(key);
 }

@@ -155,6 +155,7 @@ struct StallSummary {
 
 struct ClientContext;
 class GroupCutTable;
+class HostLinkWindow;
 
 // The volumes of one thread, which share one connection per node. It must outlive them.
 class BlockClient {
@@ -169,6 +170,10 @@ class BlockClient {
 
   // For the `sealed_key` of the volumes that are opened from now on.
   void set_sealing_key(const SealingKey& key);
+
+  // Clients with one `window` divide a saturated link of their host evenly among all their volumes.
+  // Call it before the first open_volume().
+  void set_host_link_window(std::shared_ptr<HostLinkWindow> window);
 
   // Sends nothing before the first request. An attachment must be open in only one place at a
   // time, because a partial block is written by read-modify-write. If an encrypted volume's key is

@@ -9,8 +9,8 @@ std::shared_ptr<NodeLink> ClientContext::get_link(const std::string& zone, const
   std::weak_ptr<NodeLink>& entry = links[{zone, address, purpose}];
   std::shared_ptr<NodeLink> link = entry.lock();
   if (link == nullptr) {
-    link =
-        std::make_shared<NodeLink>(runtime, network, congested_at, zone, address, member.address());
+    link = std::make_shared<NodeLink>(runtime, network, congested_at, *host_window, zone, address,
+                                      member.address());
     entry = link;
   }
   return link;

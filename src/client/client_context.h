@@ -38,7 +38,8 @@ struct ClientContext {
   // Ids are never reused, so a late message matches nothing.
   std::uint64_t last_request_id = 0;
   Time congested_at = Time::min();  // See NodeLink.
-  pb::ClientMessage io_message;     // Reused, to save an allocation for each request.
+  std::shared_ptr<HostLinkWindow> host_window = std::make_shared<HostLinkWindow>();
+  pb::ClientMessage io_message;  // Reused, to save an allocation for each request.
   std::map<std::pair<std::string, VolumeId>, VolumeSession*> sessions;
   std::map<std::tuple<std::string, std::string, LinkPurpose>, std::weak_ptr<NodeLink>> links;
   std::map<std::pair<std::string, std::vector<std::string>>, VolumeLocator> locators;

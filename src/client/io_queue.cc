@@ -244,6 +244,21 @@ bool IoQueue::can_start_next(bool may_write) const {
   return false;
 }
 
+std::uint64_t IoQueue::get_next_payload_size(bool may_write) const {
+  for (std::size_t turn = 0; turn < kWindowCount; ++turn) {
+    const std::size_t index = (next_window_index_ + turn) % kWindowCount;
+    if (can_start_in_window(index, may_write))
+      return windows_[index].ready.front().get_payload_size();
+  }
+  return 0;
+}
+
+std::uint64_t IoQueue::get_in_flight_payload_size() const {
+  std::uint64_t size = 0;
+  for (const Window& window : windows_) size += window.payload_size;
+  return size;
+}
+
 std::optional<IoQueue::Request> IoQueue::start_next(std::uint64_t request_id, bool may_write) {
   for (std::size_t turn = 0; turn < kWindowCount; ++turn) {
     const std::size_t index = (next_window_index_ + turn) % kWindowCount;

@@ -66,6 +66,8 @@ class IoQueue {
   std::optional<Request> start_next(std::uint64_t request_id, bool may_write = true);
   // Whether start_next() would return a request.
   [[nodiscard]] bool can_start_next(bool may_write) const;
+  // Of that request, before it is merged with later writes. 0 if there is none.
+  [[nodiscard]] std::uint64_t get_next_payload_size(bool may_write) const;
   // Ignores a `request_id` that is not in flight. Returns false, and leaves the request in flight,
   // if the reply does not match it.
   [[nodiscard]] bool handle_reply(std::uint64_t request_id, const pb::IoReply& reply,
@@ -90,6 +92,7 @@ class IoQueue {
 
   [[nodiscard]] bool is_empty() const { return operation_count_ == 0; }
   [[nodiscard]] std::ptrdiff_t get_in_flight_count() const { return std::ssize(in_flight_); }
+  [[nodiscard]] std::uint64_t get_in_flight_payload_size() const;
   [[nodiscard]] bool is_in_flight(std::uint64_t request_id) const {
     return in_flight_by_id_.contains(request_id);
   }

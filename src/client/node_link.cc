@@ -21,6 +21,8 @@ constexpr Duration kMaxSilenceTimeout = seconds(16);
 constexpr std::uint64_t kLargeRequestSize = 64 * kKiB;
 // A full link drops packets, and one connection may then wait for several retransmissions in a row.
 constexpr Duration kCongestedSilenceTimeout = seconds(5);
+// Longer than a volume's wait for a grant of the HostLinkWindow, during which its link is idle.
+constexpr Duration kCongestionMemory = seconds(60);
 // Leaves time for a node that is busy with the TLS handshakes of many clients.
 constexpr Duration kFirstReplyTimeout = seconds(4);
 
@@ -40,11 +42,13 @@ constexpr std::uint64_t kLongAttemptInterval = 16;
 
 }  // namespace
 
-NodeLink::NodeLink(Runtime& runtime, Network& network, Time& congested_at, std::string zone,
-                   std::string address, std::string session_key)
+NodeLink::NodeLink(Runtime& runtime, Network& network, Time& congested_at,
+                   HostLinkWindow& host_window, std::string zone, std::string address,
+                   std::string session_key)
     : runtime_(runtime),
       network_(network),
       congested_at_(congested_at),
+      host_window_(host_window),
       zone_(std::move(zone)),
       address_(std::move(address)),
       session_key_(std::move(session_key)),
@@ -207,6 +211,12 @@ bool NodeLink::is_host_congested() const {
   return runtime_.get_time() < congested_at_ + kCongestedSilenceTimeout;
 }
 
+bool NodeLink::was_recently_congested() {
+  if (last_congested_at_ && runtime_.get_time() > *last_congested_at_ + kCongestionMemory)
+    last_congested_at_.reset();
+  return last_congested_at_.has_value();
+}
+
 Time NodeLink::get_congestion_deadline() const {
   return is_host_congested() ? std::min(suspected_at_, congested_at_) + kCongestedSilenceTimeout
                              : Time::min();
@@ -229,7 +239,8 @@ void NodeLink::check_silence() {
   }
   if (is_ready_ && transfer_monitor_.check_progress(*connection_)) {
     silence_ = Silence::kPinged;
-    congested_at_ = runtime_.get_time();
+    last_congested_at_ = congested_at_ = runtime_.get_time();
+    host_window_.report_congestion(address_, congested_at_);
     start_silence_timer(kSilenceInterval);
     return set_state(true, false);
   }

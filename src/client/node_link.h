@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "client/host_link_window.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "io/transfer_monitor.h"
@@ -32,8 +33,8 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
 
   // See ConnectOptions for `session_key`. A client's links share `congested_at`, the last time at
   // which a ping on any of them waited behind data that advanced.
-  NodeLink(Runtime& runtime, Network& network, Time& congested_at, std::string zone,
-           std::string address, std::string session_key);
+  NodeLink(Runtime& runtime, Network& network, Time& congested_at, HostLinkWindow& host_window,
+           std::string zone, std::string address, std::string session_key);
 
   void subscribe(VolumeId volume_id, Subscriber& subscriber);
   void unsubscribe(VolumeId volume_id) { subscribers_.erase(volume_id); }
@@ -67,6 +68,8 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   [[nodiscard]] bool is_suspect() const { return is_suspect_; }
   // Until then, congestion of this host's link explains why the node is suspect.
   [[nodiscard]] Time get_congestion_deadline() const;
+  // Whether a ping on this link has recently waited behind data. Reads the clock only if one has.
+  bool was_recently_congested();
   // Whether the last connection has failed while somebody waits for the next.
   [[nodiscard]] bool is_down() const { return failure_count_ > 0 && waiter_count_ > 0; }
   // Why the link is suspect or not ready.
@@ -96,6 +99,8 @@ class NodeLink : public std::enable_shared_from_this<NodeLink> {
   Runtime& runtime_;
   Network& network_;
   Time& congested_at_;
+  HostLinkWindow& host_window_;
+  std::optional<Time> last_congested_at_;  // Of this link alone.
   std::string zone_;
   std::string address_;
   std::string session_key_;

@@ -76,7 +76,9 @@ void VolumeSession::advance() {
   if (!attachment_.config.has_primary()) return locate_members();
   if (!can_write()) request_write_access();
   keep_session_for_peer();
+  link_share_.release_finished_grants();
   advance_primary();
+  link_share_.finish_sending();
   report_request_count(queue_.get_in_flight_count());
   advance_mirror();
   if (!queue_.is_empty() && !progress_timer_.is_pending()) {
@@ -398,14 +400,7 @@ void VolumeSession::advance_primary() {
   if (primary_ == nullptr) primary_ = create_route(attachment_.config.primary());
   primary_->set_waiting(true);
   if (primary_->get_state() == State::kOpen) {
-    const bool may_write = can_write() && is_claimed();
-    while (group_ == nullptr || admit_segment_request(may_write)) {
-      auto request = queue_.start_next(context_.last_request_id + 1, may_write);
-      if (!request) break;
-      if (group_ != nullptr) prepare_segment_request(*request);
-      if (passed_snapshot_id_ != get_cut().poll_snapshot_id()) add_snapshot_id(*request);
-      send_request(*std::move(request));
-    }
+    send_ready_requests();
   } else if (is_primary_refusing_) {
     send_watch(*primary_, /*requests_takeover=*/false);
   } else if (primary_->get_state() != State::kOpening && primary_->can_send()) {
@@ -415,6 +410,20 @@ void VolumeSession::advance_primary() {
     is_claim_outdated_ |= claim_state_ == ClaimState::kPending &&
                           context_.runtime.get_time() > claim_pushed_at_ + kMaxClaimAge;
     primary_->send_open(make_open());
+  }
+}
+
+void VolumeSession::send_ready_requests() {
+  const bool may_write = can_write() && is_claimed();
+  while ((group_ == nullptr || admit_segment_request(may_write)) &&
+         link_share_.admit_request(primary_->get_link(), may_write)) {
+    const std::uint64_t request_id = context_.last_request_id + 1;
+    auto request = queue_.start_next(request_id, may_write);
+    if (!request) break;
+    link_share_.charge_request(request_id, *request);
+    if (group_ != nullptr) prepare_segment_request(*request);
+    if (passed_snapshot_id_ != get_cut().poll_snapshot_id()) add_snapshot_id(*request);
+    send_request(*std::move(request));
   }
 }
 

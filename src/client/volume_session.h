@@ -4,6 +4,7 @@
 
 #include "client/block_client.h"
 #include "client/client_context.h"
+#include "client/host_link_share.h"
 #include "client/io_queue.h"
 #include "client/member_route.h"
 #include "client/progress_tracker.h"
@@ -106,6 +107,7 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   void announce_abandoned_writes();
   void keep_session_for_peer();
   void check_epoch_if_due();
+  void send_ready_requests();
   bool admit_segment_request(bool may_write);
   void prepare_segment_request(IoQueue::Request& request);
   void send_request(IoQueue::Request request);
@@ -160,6 +162,7 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   SegmentGroup* group_;
   IoQueue queue_;
   ReadProver read_prover_{context_.runtime, queue_, [this] { advance(); }};
+  HostLinkShare link_share_{context_.runtime, *context_.host_window, queue_, [this] { advance(); }};
   std::uint64_t writer_id_;
   std::uint64_t writer_number_ = 0;
   Sequence acknowledged_sequence_;

@@ -84,6 +84,10 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
   if (request.delete_volume().is_restorable()) {
     soften_deletion(current, purger_.get_deletion_time(), **planned);
   }
+  if (request.has_undelete_volume() && current.has_snapshots() &&
+      zone_.feature_level >= FeatureLevel::kLevel4) {
+    (*planned)->mutable_snapshots()->set_undelete_count(current.snapshots().undelete_count() + 1);
+  }
   std::optional<VolumeName> new_name;
   if (request.has_undelete_volume() || (*planned)->name() != current.name()) {
     new_name.emplace(current.tenant(), (*planned)->name());

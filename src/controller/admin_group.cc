@@ -1,5 +1,6 @@
 // The methods of AdminService for group snapshots.
 
+#include "common/injected_bug.h"
 #include "controller/admin_service.h"
 #include "controller/rebuild/rebuild_rules.h"
 #include "controller/snapshots/group_rules.h"
@@ -206,6 +207,16 @@ void AdminService::change_group(const AdminCallPointer& call) {
   const bool is_revert = request.snapshot_group().action() == GroupRequest::REVERT;
   const auto ids = find_group_volumes(zone_, snapshots_.get_groups(), request);
   if (!ids.ok()) return reply_after_confirmation(call, ids.status());
+  // A change in flight may delete a part, whose volume could then never follow the others' revert.
+  if (is_revert && !is_bug_injected("revert_changing_group")) {
+    if (call->is_abandoned()) return;
+    const auto repeat = [this, call] { change_group(call); };
+    for (const VolumeId id : *ids) {
+      if (configs_.is_changing(id)) return configs_.run_when_idle(id, repeat);
+      if (!is_propagated(zone_.volumes, *zone_.volumes.find(id)))
+        return segments_.run_when_propagated(id, repeat);
+    }
+  }
   const Result<pb::SnapshotGroup> group =
       describe_group(zone_, snapshots_.get_groups(), group_id, runtime_.get_wall_time());
   // A late server may hold a further volume of the group.
@@ -242,6 +253,7 @@ void AdminService::change_group(const AdminCallPointer& call) {
     call->send_reply(reply);
   });
   const Time deadline = runtime_.get_time() + call->get_remaining_time();
+  if (is_revert && is_bug_injected("revert_first_volume")) parts.resize(1);
   for (pb::ControllerRequest& part : parts) {
     change_volume(std::make_shared<const AdminCall>(
         runtime_, std::move(part), deadline,

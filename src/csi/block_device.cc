@@ -1,5 +1,6 @@
 #include "csi/block_device.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <sys/ioctl.h>
@@ -9,6 +10,7 @@
 #include <cstring>
 #include <vector>
 
+#include "common/files.h"
 #include "common/types.h"
 
 namespace bulkhead::csi {
@@ -65,6 +67,15 @@ Status KernelBlockDevice::discard(std::uint64_t offset, std::uint64_t size) {
 
 Status KernelBlockDevice::flush() {
   return ::fsync(descriptor_.get()) == 0 ? Status() : make_device_error(errno, "flush", path_);
+}
+
+std::optional<std::filesystem::path> find_device_by_attribute(
+    const std::filesystem::path& attribute, const std::string& value) {
+  for (const auto& entry : std::filesystem::directory_iterator("/sys/block")) {
+    if (absl::StrContains(read_file(entry.path() / attribute).value_or(""), value))
+      return "/dev" / entry.path().filename();
+  }
+  return std::nullopt;
 }
 
 Result<dev_t> get_device_number(const std::filesystem::path& path) {

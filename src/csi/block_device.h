@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -46,6 +47,9 @@ class KernelBlockDevice final : public BlockDevice {
   std::uint64_t size_ = 0;
 };
 
+// Returns a device whose sysfs file `attribute` contains `value`.
+std::optional<std::filesystem::path> find_device_by_attribute(
+    const std::filesystem::path& attribute, const std::string& value);
 Result<dev_t> get_device_number(const std::filesystem::path& path);
 // Reads the first block.
 Status check_readable(const std::filesystem::path& path);

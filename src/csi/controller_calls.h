@@ -1,9 +1,10 @@
 #pragma once
 
+#include "csi/pending_clones.h"
 #include "csi/region_client.h"
 #include "csi/request_rules.h"
 
-// The controller service. It keeps no state: a repeated call finds its earlier effects in the zone.
+// The controller service. A repeated call finds its earlier effects in the zone.
 namespace bulkhead::csi {
 
 // The snapshots of CreateSnapshot have this prefix. They keep their volume from being deleted.
@@ -12,7 +13,8 @@ inline constexpr std::string_view kSnapshotNamePrefix = "csi-";
 spec::Volume describe_volume(const nlohmann::json& volume);
 
 // create_call.cc
-Result<spec::CreateVolumeResponse> create_volume(RegionClient& region,
+Result<spec::CreateVolumeResponse> create_volume(PendingClones& pending_clones,
+                                                 RegionClient& region,
                                                  const spec::CreateVolumeRequest& request);
 
 // volume_calls.cc

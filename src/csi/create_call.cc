@@ -5,6 +5,7 @@
 
 #include "common/volume_id.h"
 #include "csi/controller_calls.h"
+#include "protocol/error.h"
 
 namespace bulkhead::csi {
 namespace {
@@ -109,21 +110,43 @@ Result<json> repeat_create(RegionClient& region, const spec::CreateVolumeRequest
                       "created through CSI",
                       plan.name);
   }
-  return send_create(region, plan, volume.at("zone"), created_size, labels.value(kKeyLabel, ""));
+  Result<json> repeated =
+      send_create(region, plan, volume.at("zone"), created_size, labels.value(kKeyLabel, ""));
+  if (!absl::IsAlreadyExists(repeated.status())) return repeated;
+  // A rebuild of etcd keeps the labels and loses the key. The members then show the outcome.
+  if (volume.at("health") == "healthy" && volume.at("restoring_from").is_null()) return volume;
+  return make_error(StatusCode::kUnavailable, "volume {} exists, but is not healthy yet",
+                    plan.name);
+}
+
+// An abandoned request may have left a snapshot of this name, which lacks the source's later
+// writes.
+Result<json> prepare_temporary_snapshot(RegionClient& region, const SnapshotLocation& snapshot,
+                                        bool is_pending) {
+  if (!is_pending) BULKHEAD_RETURN_IF_ERROR(region.delete_snapshot(snapshot));
+  return region.ensure_snapshot(snapshot);
 }
 
 Result<json> start_create(RegionClient& region, const spec::CreateVolumeRequest& request,
-                          const CreatePlan& plan) {
+                          const CreatePlan& plan, PendingClones& pending_clones) {
+  const bool is_pending =
+      pending_clones.take_request(plan.request_digest, PendingClones::Clock::now());
+  const bool has_source_volume = request.volume_content_source().has_volume();
   std::uint64_t minimum_size = get_minimum_size(request.volume_capabilities());
   if (plan.source) {
-    BULKHEAD_ASSIGN_OR_RETURN(snapshot, request.volume_content_source().has_volume()
-                                            ? region.ensure_snapshot(*plan.source)
-                                            : region.fetch_snapshot(*plan.source));
+    BULKHEAD_ASSIGN_OR_RETURN(
+        snapshot, has_source_volume ? prepare_temporary_snapshot(region, *plan.source, is_pending)
+                                    : region.fetch_snapshot(*plan.source));
     minimum_size = snapshot.at("size_bytes");
   }
   BULKHEAD_ASSIGN_OR_RETURN(size, choose_size(request.capacity_range(), minimum_size,
                                               plan.source ? minimum_size : kDefaultSize));
   Result<json> volume = send_create(region, plan, plan.zones[0], size, generate_idempotency_key());
+  if (has_source_volume && get_reason(volume.status()) == pb::Error::OPERATION_PENDING)
+    pending_clones.add_request(plan.request_digest, PendingClones::Clock::now());
+  // Another caller has replaced the snapshot, or the next call finds that the source is deleted.
+  if (has_source_volume && absl::IsNotFound(volume.status()))
+    return absl::AbortedError(volume.status().message());
   if (!absl::IsAlreadyExists(volume.status())) return volume;
   // Another caller, or a request of this plugin's predecessor, was first. The next call compares.
   return make_error(StatusCode::kAborted, "volume {} was being created already", plan.name);
@@ -131,12 +154,14 @@ Result<json> start_create(RegionClient& region, const spec::CreateVolumeRequest&
 
 }  // namespace
 
-Result<spec::CreateVolumeResponse> create_volume(RegionClient& region,
+Result<spec::CreateVolumeResponse> create_volume(PendingClones& pending_clones,
+                                                 RegionClient& region,
                                                  const spec::CreateVolumeRequest& request) {
   BULKHEAD_ASSIGN_OR_RETURN(plan, plan_create(region, request));
   BULKHEAD_ASSIGN_OR_RETURN(existing, find_existing_volume(region, plan));
-  const Result<json> volume = existing.is_null() ? start_create(region, request, plan)
-                                                 : repeat_create(region, request, plan, existing);
+  const Result<json> volume = existing.is_null()
+                                  ? start_create(region, request, plan, pending_clones)
+                                  : repeat_create(region, request, plan, existing);
   // An unfinished create, of this request or of one that it conflicts with, needs the snapshot.
   const bool may_continue = absl::IsUnavailable(volume.status()) ||
                             absl::IsAborted(volume.status()) ||

@@ -1,6 +1,5 @@
 #include "csi/nbd_devices.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <libnbd.h>
 #include <linux/nbd-netlink.h>
@@ -11,6 +10,7 @@
 #include <functional>
 
 #include "common/files.h"
+#include "csi/block_device.h"
 #include "csi/file_system.h"
 #include "csi/identifiers.h"
 #include "csi/mounts.h"
@@ -20,15 +20,6 @@ namespace bulkhead::csi {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::optional<fs::path> find_device_by_attribute(const fs::path& attribute,
-                                                 const std::string& value) {
-  for (const fs::directory_entry& entry : fs::directory_iterator("/sys/block")) {
-    if (absl::StrContains(read_file(entry.path() / attribute).value_or(""), value))
-      return "/dev" / entry.path().filename();
-  }
-  return std::nullopt;
-}
 
 Status send_nbd_command(int command, const std::function<void(nl_msg*)>& add_attributes) {
   const std::unique_ptr<nl_sock, decltype(&nl_socket_free)> socket(nl_socket_alloc(),

@@ -6,6 +6,7 @@
 
 #include "common/files.h"
 #include "common/units.h"
+#include "csi/device_pins.h"
 #include "csi/mounts.h"
 #include "csi/polling.h"
 
@@ -85,6 +86,16 @@ Result<std::uint64_t> get_device_size(const fs::path& path) {
   BULKHEAD_ASSIGN_OR_RETURN(device,
                             KernelBlockDevice::open(path, KernelBlockDevice::Access::kRead));
   return device.get_size();
+}
+
+// The pin has kept the workload's last close from doing this. A failed device must not keep the
+// volume published, so errors are only logged.
+void flush_raw_device(const std::string& path) {
+  const std::optional<MountPoint> mount = find_mount(path).value_or(std::nullopt);
+  if (!mount || !mount->is_device_node) return;
+  auto device = KernelBlockDevice::open(path, KernelBlockDevice::Access::kRead);
+  if (const Status status = device.ok() ? device->flush() : device.status(); !status.ok())
+    spdlog::warn("{}", get_message(status));
 }
 
 Status add_usage(const std::string& path, const MountPoint& mount,
@@ -189,6 +200,8 @@ Result<spec::NodePublishVolumeResponse> publish_volume(
   BULKHEAD_ASSIGN_OR_RETURN(mount, find_mount(request.target_path()));
   BULKHEAD_ASSIGN_OR_RETURN(is_published, is_mount_of(mount, device_path));
   if (!mount) {
+    if (capability.has_block())
+      BULKHEAD_RETURN_IF_ERROR(pin_device(source, request.volume_id(), request.target_path()));
     BULKHEAD_RETURN_IF_ERROR(bind_mount(source, request.target_path(), requests_read_only));
   } else if (!is_published || mount->is_device_node != capability.has_block() ||
              mount->is_read_only != is_target_read_only) {
@@ -202,7 +215,9 @@ Result<spec::NodeUnpublishVolumeResponse> unpublish_volume(
     NodeDevices&, const spec::NodeUnpublishVolumeRequest& request) {
   BULKHEAD_RETURN_IF_ERROR(require_path("target_path", request.target_path()));
   BULKHEAD_RETURN_IF_ERROR(check_volume_id(request.volume_id()));
+  flush_raw_device(request.target_path());
   BULKHEAD_RETURN_IF_ERROR(remove_mount_point(request.target_path()));
+  BULKHEAD_RETURN_IF_ERROR(unpin_device(request.volume_id(), request.target_path()));
   return spec::NodeUnpublishVolumeResponse();
 }
 

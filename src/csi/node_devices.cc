@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "csi/block_device.h"
+#include "csi/device_pins.h"
 #include "csi/polling.h"
 
 namespace bulkhead::csi {
@@ -81,8 +82,10 @@ Result<std::optional<ExportedVolume>> NodeDevices::find_export(const std::string
 }
 
 Status NodeDevices::disconnect_nbd(const std::string& volume_id) {
-  if (const auto device = connector_->find_device(volume_id))
+  if (const auto device = connector_->find_device(volume_id)) {
+    BULKHEAD_RETURN_IF_ERROR(check_unpinned(*device));
     BULKHEAD_RETURN_IF_ERROR(retry_while_busy([&] { return check_unclaimed(*device); }));
+  }
   BULKHEAD_RETURN_IF_ERROR(connector_->disconnect(volume_id));
   return retry_while_busy([&] {
     const auto device = connector_->find_device(volume_id);

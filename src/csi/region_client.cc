@@ -1,5 +1,7 @@
 #include "csi/region_client.h"
 
+#include "protocol/error.h"
+
 namespace bulkhead::csi {
 namespace {
 
@@ -12,9 +14,10 @@ Result<json> translate_api_error(Result<json> result) {
   if (result.ok() || absl::IsUnauthenticated(result.status())) return result;
   const std::string message = get_message(result.status());
   // The API's OUT_OF_RANGE is an exceeded quota. The second line is a remedy for the command line.
-  return Status(
-      absl::IsOutOfRange(result.status()) ? StatusCode::kResourceExhausted : result.status().code(),
-      message.substr(0, message.find('\n')));
+  return add_reason(Status(absl::IsOutOfRange(result.status()) ? StatusCode::kResourceExhausted
+                                                               : result.status().code(),
+                           message.substr(0, message.find('\n'))),
+                    get_reason(result.status()));
 }
 
 std::vector<Result<json>> translate_api_errors(std::vector<Result<json>> results) {

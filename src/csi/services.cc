@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <functional>
 #include <mutex>
 #include <set>
 
@@ -122,7 +123,8 @@ class ControllerService final : public spec::Controller::Service {
     return {};
   }
 
-  BULKHEAD_CSI_METHOD(CreateVolume, create_volume, request->name())
+  BULKHEAD_CSI_METHOD(CreateVolume, std::bind_front(create_volume, std::ref(pending_clones_)),
+                      request->name())
   BULKHEAD_CSI_METHOD(DeleteVolume, delete_volume, request->volume_id())
   BULKHEAD_CSI_METHOD(ControllerPublishVolume, attach_volume, request->volume_id())
   BULKHEAD_CSI_METHOD(ControllerUnpublishVolume, fence_volume, request->volume_id())
@@ -141,6 +143,7 @@ class ControllerService final : public spec::Controller::Service {
   }
 
   std::filesystem::path client_config_;
+  PendingClones pending_clones_;
   CallRunner runner_;
 };
 

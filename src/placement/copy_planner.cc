@@ -89,7 +89,11 @@ bool prefers_spread_to_delta(const Task& task) {
 
 // A certain stall, or a long time with one copy, is worse than a disk that may fill up later.
 bool may_overcommit(const Task& task, const Node& node) {
-  if (!task.is_degraded() || !node.space.can_overcommit()) return false;
+  if (!node.space.can_overcommit()) return false;
+  // See Evacuator::unload_beyond_limits().
+  if (!task.is_degraded())
+    return task.move && task.move->reason == MoveReason::kOvercommit &&
+           task.move->target == node.index;
   return task.get_writer_waiting_since() ||
          (node.find_copy(task.pair_id) != nullptr &&
           task.estimate_missing_bytes(node) <= task.stored_bytes / kCurrentCopyDivisor);
@@ -127,6 +131,30 @@ bool keeps_needed_copy(const Task& task, const Node& node) {
   const KeptCopy* copy = node.find_kept_copy(task.pair_id);
   return copy != nullptr && copy->content != pb::KeptCopyReport::RELEASABLE &&
          (task.is_degraded() || copy->content != pb::KeptCopyReport::BLOCKS);
+}
+
+// Whether a waiting revert fits on the node's disk, as after a purge, but not beside the move.
+bool takes_revert_space(const ZoneMap& zone, const Task& task, const Node& node) {
+  if (task.is_standby() && !task.rules.has_reserved_standby()) return false;
+  std::uint64_t revert_bytes = 0;
+  for (const NodeIndex index : zone.get_server_nodes(node.server)) {
+    const Node& other = zone.get_node(index);
+    if (other.awaited_revert_bytes > 0 && other.is_reporting &&
+        (index == node.index ||
+         std::ranges::count(node.description.pool_node_ids(), std::uint64_t{other.id}) > 0)) {
+      revert_bytes += other.awaited_revert_bytes;
+    }
+  }
+  return revert_bytes > 0 && revert_bytes <= node.space.get_free_bytes() &&
+         node.get_room_for(task.pair_id) < task.get_occupied_bytes() + revert_bytes;
+}
+
+// The image of a kept copy with later writes shares no chunk with the new replica.
+bool has_thin_room_beside_image(const Task& task, const Node& node) {
+  const KeptCopy* copy = node.find_kept_copy(task.pair_id);
+  return copy != nullptr && copy->content == pb::KeptCopyReport::WRITES &&
+         node.space.get_unreserved_thin_room_bytes() >=
+             std::max(get_thin_bytes(task), copy->stored_bytes);
 }
 
 }  // namespace
@@ -248,12 +276,14 @@ void CopyPlanner::plan_class(Priority priority, Time now) {
         move_share_ = yields_to_moves ? 1 - kUnhurriedShare : 0;
         charge_factor_ = task.is_standby() && priority == Priority::kBackground ? slice_.count : 1;
         stream_share_ = task.is_streaming() ? kStreamLinkShare : 0;
+        // They determine the rank, and change if the task gets another target.
+        const std::uint64_t remaining_bytes = task.get_remaining_bytes();
         task.wait_reason = get_rate_within(get_spare_peak_rate(priority)) < kMinimumRate
                                ? WaitReason::kBudget
                                : plan_task(task, now).value_or(WaitReason::kBudget);
         move_share_ = stream_share_ = 0;
         charge_factor_ = 1;
-        if (is_blocking(task.wait_reason) ||
+        if (is_blocking(task.wait_reason) || task.get_remaining_bytes() != remaining_bytes ||
             task.links.source.has_value() == task.assignment.has_value()) {
           changed_tasks.push_back(&task);
         }
@@ -558,11 +588,17 @@ std::optional<WaitReason> CopyPlanner::assign_target(Task& task, const Route& ro
   if (target == nullptr) {
     if (!task.is_degraded() && task.move->target) return WaitReason::kNoTarget;
     std::optional<WaitReason> reason = select_target(task, route, affinity, /*is_thin=*/false, now);
-    if (reason && is_blocking(*reason)) reason = select_holder(task, route, affinity, *reason, now);
-    if (reason != WaitReason::kNoSpace || !has_thin_target(task)) return reason;
-    const std::optional<WaitReason> thin_reason =
-        select_target(task, route, affinity, /*is_thin=*/true, now);
-    return thin_reason && is_blocking(*thin_reason) ? reason : thin_reason;
+    if (reason && is_blocking(*reason))
+      reason = select_holder(task, route, affinity, *reason, /*is_thin=*/false, now);
+    if ((reason != WaitReason::kNoSpace && reason != WaitReason::kKeptCopy) ||
+        !has_thin_target(task))
+      return reason;
+    if (reason == WaitReason::kNoSpace) {
+      const std::optional<WaitReason> thin_reason =
+          select_target(task, route, affinity, /*is_thin=*/true, now);
+      if (!thin_reason || !is_blocking(*thin_reason)) return thin_reason;
+    }
+    return select_holder(task, route, affinity, *reason, /*is_thin=*/true, now);
   }
   return assign_prepared_target(task, route, *target, now);
 }
@@ -580,7 +616,9 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
                                               NodeHealth health) const {
   const Node& source = zone_.get_node(route.source);
   const auto is_usable = [&](const Node& node) {
-    return node.is_in_service() && node.get_io_health() == health && node.rack != source.rack &&
+    const bool has_health = node.get_io_health() == health ||
+                            (task.is_standby() && node.get_io_health() == NodeHealth::kSlow);
+    return node.is_in_service() && has_health && node.rack != source.rack &&
            source.can_reach(node) && !task.is_excluded(route.source, node.index, now) &&
            has_room(task, node) && is_target_allowed(task, route, affinity, node) &&
            (may_share_server(task) || !affinity.shares_server(node));
@@ -617,13 +655,17 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
                                     const Node& node) const {
   if (node.index == route.replaced) return false;
   if (task.is_degraded()) return true;
-  // A slow server is better than a stalled volume, but no other move is worth one.
+  // A slow server is better than a stalled volume, but no other move is worth one. A standby
+  // delays no write, and StandbyPlanner decides how long it stays.
   const bool ends_stall = task.move->reason == MoveReason::kMakeRoom;
-  if (node.get_health() > (ends_stall ? NodeHealth::kSlow : NodeHealth::kHealthy)) return false;
+  const bool may_be_slow = ends_stall || task.is_standby();
+  if (node.get_health() > (may_be_slow ? NodeHealth::kSlow : NodeHealth::kHealthy)) return false;
   if (task.priority == Priority::kBackground && !task.is_standby() &&
       affinity.exceeds_server_limit(node)) {
     return false;
   }
+  if (task.priority > Priority::kWriter && !ends_stall && takes_revert_space(zone_, task, node))
+    return false;
   const Node& replaced = zone_.get_node(route.replaced);
   const Node& source = zone_.get_node(route.source);
   if (task.priority == Priority::kBackground && !task.is_standby() &&
@@ -649,13 +691,10 @@ bool CopyPlanner::is_target_allowed(const Task& task, const Route& route, const 
     }
     case MoveReason::kSnapshotSpace: {
       const ReportedReplica* replica = replaced.find_replica(task.pair_id);
-      return replica != nullptr &&
-             node.keeps_snapshot_room(task.pair_id, replica->get_occupied_bytes());
+      return replica != nullptr && node.is_snapshot_space_target(replaced, *replica, source);
     }
     case MoveReason::kOvercommit:
       return is_unloading_target(replaced, source, node);
-    case MoveReason::kSlowServer:
-      return node.keeps_standbys(task.pair_id, task.get_occupied_bytes());
     case MoveReason::kRequested:
       return node.server != replaced.server;
     default:
@@ -753,7 +792,7 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
 // these are the last choice, and only for a re-mirror.
 std::optional<WaitReason> CopyPlanner::select_holder(Task& task, const Route& route,
                                                      const Affinity& affinity, WaitReason reason,
-                                                     Time now) {
+                                                     bool is_thin, Time now) {
   const Node& source = zone_.get_node(route.source);
   std::vector<NodeIndex> holders = zone_.find_kept_copy_holders(task.pair_id);
   std::erase(holders, route.replaced);
@@ -770,7 +809,9 @@ std::optional<WaitReason> CopyPlanner::select_holder(Task& task, const Route& ro
         (!is_member && !may_share_server(task) && affinity.shares_server(node))) {
       continue;
     }
-    if (!task.is_degraded() || (!is_member && node.get_room_for(task.pair_id) < task.size_bytes)) {
+    const bool fits = is_member || node.get_room_for(task.pair_id) >= task.size_bytes ||
+                      (is_thin && has_thin_room_beside_image(task, node));
+    if (!task.is_degraded() || !fits) {
       is_blocked_by_copy |= keeps_needed_copy(task, node);
     } else if (task.is_excluded(route.source, index, now)) {
       reason = task.retry_reason;

@@ -76,7 +76,7 @@ class CopyPlanner {
   bool has_thin_target(const Task& task);
   // Takes the `reason` why select_target() has failed.
   std::optional<WaitReason> select_holder(Task& task, const Route& route, const Affinity& affinity,
-                                          WaitReason reason, Time now);
+                                          WaitReason reason, bool is_thin, Time now);
 
   [[nodiscard]] bool is_assignment_valid(const Task& task, Time now) const;
   [[nodiscard]] bool has_better_target(const Task& task, Time now) const;

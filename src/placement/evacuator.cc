@@ -175,7 +175,7 @@ void Evacuator::free_snapshot_space(Time now) {
       const auto is_target = [&](NodeIndex index) {
         const Node& target = zone_.get_node(index);
         return index != node.index && !target.shares_rack(zone_.get_node(replica.peer)) &&
-               target.keeps_snapshot_room(replica.pair_id, replica.get_occupied_bytes());
+               target.is_snapshot_space_target(node, replica, zone_.get_node(replica.peer));
       };
       if (std::ranges::any_of(spare_nodes, is_target)) replicas.push_back(&replica);
     }
@@ -188,19 +188,22 @@ void Evacuator::free_snapshot_space(Time now) {
   }
 }
 
-// Former members that only wait for the members leave by themselves.
 Evacuator::Excess Evacuator::compute_excess(const Node& node) const {
   Excess excess{node.space.get_overcommitted_bytes()};
   if (node.space.is_thin_provisioned() && node.space.get_room_shortage(kLowRoomPercent) > 0)
     excess.stored_bytes = node.space.get_room_shortage(kSafeRoomPercent);
-  if (excess.is_empty()) return excess;
+  if (!excess.is_empty()) subtract_leaving_copies(node, excess);
+  return excess;
+}
+
+// Former members that only wait for the members leave by themselves.
+void Evacuator::subtract_leaving_copies(const Node& node, Excess& excess) const {
   for (const NodeIndex index : zone_.list_pool_nodes(node)) {
     for (const KeptCopy& copy : zone_.get_node(index).kept_copies) {
       if (copy.content == pb::KeptCopyReport::RELEASABLE || copy.awaits_only_audits)
         excess.subtract(copy.size_bytes, copy.stored_bytes);
     }
   }
-  return excess;
 }
 
 std::vector<const ReportedReplica*> Evacuator::list_leaving_replicas(
@@ -241,6 +244,7 @@ void Evacuator::end_overcommitments(Time now) {
   absl::erase_if(unloading_times_,
                  [&](const auto& entry) { return now - entry.second > kInventoryTimeout; });
   const std::vector<NodeIndex> spare_nodes = zone_.list_spare_nodes(2, Distance::kSeparate);
+  std::optional<ThinTargets> thin_targets;
   for (const Node& node : zone_.get_nodes()) {
     Excess excess = compute_excess(node);
     if (excess.is_empty() || unloading_times_.contains(get_first_pool_node(node.index))) continue;
@@ -253,6 +257,60 @@ void Evacuator::end_overcommitments(Time now) {
       ++move_count;
       unloading_times_[get_first_pool_node(node.index)] = now;
     }
+    if (move_count > 0 || node.space.is_thin_provisioned() ||
+        node.space.get_room_shortage(kLowRoomPercent) == 0) {
+      continue;
+    }
+    if (!thin_targets) thin_targets = list_thin_targets();
+    unload_beyond_limits(node, *thin_targets, now);
+  }
+}
+
+Evacuator::ThinTargets Evacuator::list_thin_targets() const {
+  ThinTargets targets;
+  for (const Node& node : zone_.get_nodes()) {
+    const std::uint64_t room_bytes =
+        subtract_saturating(node.space.get_unreserved_thin_room_bytes(),
+                            node.space.get_disk_capacity() / 100 * kSafeRoomPercent);
+    if (room_bytes > 0 && node.is_in_service() && node.is_healthy() &&
+        node.index == get_first_pool_node(node.index)) {
+      targets.emplace_back(room_bytes, node.index);
+    }
+  }
+  std::ranges::sort(targets, std::greater());
+  targets.resize(std::min(targets.size(), kMaxInspectedCount));
+  return targets;
+}
+
+// A target keeps kSafeRoomPercent, and only a disk below kLowRoomPercent is unloaded in this way,
+// so these moves do not undo each other.
+void Evacuator::unload_beyond_limits(const Node& node, ThinTargets& targets, Time now) {
+  Excess excess{.stored_bytes = node.space.get_room_shortage(kSafeRoomPercent)};
+  subtract_leaving_copies(node, excess);
+  std::vector<const ReportedReplica*> replicas;
+  for (const ReportedReplica& replica : node.replicas) {
+    if (replica.stored_bytes > 0) replicas.push_back(&replica);
+  }
+  std::ranges::stable_sort(replicas, std::greater(), &ReportedReplica::stored_bytes);
+  std::size_t move_count = 0;
+  for (const ReportedReplica* replica : replicas) {
+    if (excess.is_empty() || move_count == kMaxOvercommitMoveCount) break;
+    const std::uint64_t byte_count =
+        get_thin_bytes(replica->size_bytes, replica->stored_bytes) + replica->pinned_bytes;
+    const auto target = std::ranges::find_if(targets, [&](const auto& entry) {
+      const Node& other = zone_.get_node(entry.second);
+      return entry.first >= byte_count && other.server != node.server &&
+             !other.shares_rack(zone_.get_node(replica->peer)) &&
+             other.find_kept_copy(replica->pair_id) == nullptr;
+    });
+    if (target == targets.end()) continue;
+    Move move{Priority::kMove, MoveReason::kOvercommit};
+    move.target = target->second;
+    if (!moves_.move_replica(node, *replica, move, now)) continue;
+    target->first -= byte_count;
+    excess.subtract(0, replica->stored_bytes + replica->pinned_bytes);
+    ++move_count;
+    unloading_times_[get_first_pool_node(node.index)] = now;
   }
 }
 

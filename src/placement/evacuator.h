@@ -51,10 +51,17 @@ class Evacuator {
     }
   };
 
+  // Disks, each by its first node, with the physical room that they can spare.
+  using ThinTargets = std::vector<std::pair<std::uint64_t, NodeIndex>>;
+
   // Returns the number of replicas that it examined.
   std::size_t start_clearing(Task& task, std::uint64_t& cleared_bytes, Time now);
   [[nodiscard]] bool is_relay_overdue(const ReportedReplica* replica, Time now) const;
   [[nodiscard]] Excess compute_excess(const Node& node) const;
+  void subtract_leaving_copies(const Node& node, Excess& excess) const;
+  [[nodiscard]] ThinTargets list_thin_targets() const;
+  // For a disk that is about to fill up, if no other has provisioned room for its volumes.
+  void unload_beyond_limits(const Node& node, ThinTargets& targets, Time now);
   // Those that have a target, the best first.
   [[nodiscard]] std::vector<const ReportedReplica*> list_leaving_replicas(
       const Node& node, const Excess& excess, const std::vector<NodeIndex>& spare_nodes) const;

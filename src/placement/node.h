@@ -14,6 +14,7 @@
 #include "placement/timing.h"
 #include "protocol/node_health.h"
 #include "protocol/recovery.pb.h"
+#include "protocol/snapshot_space_limits.h"
 
 namespace bulkhead::placement {
 
@@ -98,6 +99,8 @@ struct Node {
 
   SpaceAccount space;
   bool is_snapshot_space_low = false;
+  std::vector<PairId> blocked_fetch_ids;  // See NodeReport.
+  std::uint64_t awaited_revert_bytes = 0;
   // No other volume is placed here while small ones move away to make room for this one.
   PairId cleared_for_volume_id;
   // The free space that is kept together here, as a target for the zone's largest volumes.
@@ -123,6 +126,7 @@ struct Node {
   std::optional<Time> impaired_at;    // When it last was, unless that is long ago.
   bool is_flapping = false;           // It has become impaired again while `impaired_at` was set.
   bool is_slow = false;               // Its volumes should move away.
+  Time slow_since;                    // The start of the last verdict.
   // It has no lease although most nodes have one, so the controller counts it as down.
   bool is_down_at_controller = false;
 
@@ -207,11 +211,15 @@ struct Node {
   [[nodiscard]] bool keeps_snapshot_room(PairId pair_id, std::uint64_t size_bytes) const {
     return get_room_for(pair_id) >= size_bytes + space.get_snapshot_margin();
   }
-  // Whether the replica's size would evict at most a few standbys. One that exactly fills the disk
-  // evicts all of them.
-  [[nodiscard]] bool keeps_standbys(PairId pair_id, std::uint64_t size_bytes) const {
-    constexpr std::uint64_t kToleratedBytes = 4 * get_standby_provisioned_size(kMaxVolumeSize);
-    return get_room_for(pair_id) + kToleratedBytes >= size_bytes + space.get_standby_margin();
+  // Whether `replica` may move here from `holder`, which is low on space for snapshots. One whose
+  // fetch is blocked would not move again, so it only has to leave room for the writes that pin.
+  [[nodiscard]] bool is_snapshot_space_target(const Node& holder, const ReportedReplica& replica,
+                                              const Node& peer) const {
+    const ReportedReplica* source = peer.find_replica(replica.pair_id);
+    if (source == nullptr || std::ranges::count(holder.blocked_fetch_ids, replica.pair_id) == 0)
+      return keeps_snapshot_room(replica.pair_id, replica.get_occupied_bytes());
+    return get_room_for(replica.pair_id) >=
+           source->get_occupied_bytes() + space.get_disk_capacity() / 100 * kPinningFloorPercent;
   }
   // What a copy to this node would send, from a source with these figures.
   [[nodiscard]] std::uint64_t estimate_missing_bytes(PairId pair_id, std::uint64_t stored_bytes,

@@ -12,6 +12,9 @@ namespace {
 
 // A source with a quarter of the longest queue ranks as if its volumes were twice as large.
 constexpr double kQueueLengthWeight = 0.5;
+// However long its tenant's queue, a short copy ranks as at most this part of a whole copy. Behind
+// a whole copy that waits for its target, it would be skipped with the rest of its source's tasks.
+constexpr std::uint64_t kShortCopyRankDivisor = 4;
 
 }  // namespace
 
@@ -158,8 +161,13 @@ double RecoveryQueue::compute_rank(const Task& task) const {
   const bool is_short = task.get_remaining_bytes() <= task.get_short_copy_bytes();
   const std::uint64_t short_bytes = task.assignment ? 0 : task.get_short_copy_bytes();
   const std::uint64_t bytes = is_short ? short_bytes : task.get_remaining_bytes();
-  return age_rank + std::log2(static_cast<double>(bytes + kBlockSize) *
-                              (1 + policy_.tenant_weight * group_index));
+  double apparent_bytes =
+      static_cast<double>(bytes + kBlockSize) * (1 + policy_.tenant_weight * group_index);
+  if (is_short && task.is_degraded()) {
+    const std::uint64_t max_bytes = task.stored_bytes / kShortCopyRankDivisor + kBlockSize;
+    apparent_bytes = std::min(apparent_bytes, static_cast<double>(max_bytes));
+  }
+  return age_rank + std::log2(apparent_bytes);
 }
 
 std::size_t RecoveryQueue::visit_ready_tasks(Priority priority,

@@ -126,6 +126,7 @@ void SlowNodeDetector::update_verdicts(std::deque<Node>& nodes, bool is_failure_
     node.is_slow = !is_expired(evidence) && node.is_reporting && !is_zone_slow &&
                    (are_old_verdicts_valid || is_current(evidence));
     if (node.is_slow && !was_slow) {
+      node.slow_since = now;
       spdlog::warn("moving the volumes off server {}: {}", node.get_server_name(),
                    node.resigned_at ? "its disk is slow" : "its peers report it as slow");
     }

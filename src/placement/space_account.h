@@ -14,11 +14,6 @@
 
 namespace bulkhead::placement {
 
-// An unreserved standby provisions its first MiB. See get_provisioned_size() in storage/store.h.
-constexpr std::uint64_t get_standby_provisioned_size(std::uint64_t size_bytes) {
-  return std::min(size_bytes, kMiB);
-}
-
 // The physical space of a thin member: its data and one credit.
 inline std::uint64_t get_thin_bytes(std::uint64_t size_bytes, std::uint64_t stored_bytes) {
   return std::min(size_bytes, stored_bytes + get_credit_floor(size_bytes));
@@ -56,12 +51,10 @@ class SpaceAccount {
   void add_standby(std::uint64_t size_bytes, std::uint64_t stored_bytes) {
     standby_size_bytes_ += size_bytes;
     standby_stored_bytes_ += stored_bytes;
-    standby_provisioned_bytes_ += get_standby_provisioned_size(size_bytes);
   }
   void remove_standby(std::uint64_t size_bytes, std::uint64_t stored_bytes) {
     standby_size_bytes_ -= size_bytes;
     standby_stored_bytes_ -= stored_bytes;
-    standby_provisioned_bytes_ -= get_standby_provisioned_size(size_bytes);
   }
 
   // Replaces the volume's reservation, if it has one.
@@ -148,11 +141,11 @@ class SpaceAccount {
   [[nodiscard]] std::uint64_t get_standby_bytes() const {
     return get_standby_cost(standby_size_bytes_, standby_stored_bytes_);
   }
-  // What the disk's standbys need of its free bytes, if this node had `added_bytes` more of that.
-  // It is 0 while the servers do not enforce the provisioned limit.
-  [[nodiscard]] std::uint64_t get_standby_margin(std::uint64_t added_bytes = 0) const {
-    if (!can_overcommit() || is_thin_provisioned() || may_fill_up()) return 0;
-    return pool_node_count_ * standby_provisioned_bytes_ + added_bytes;
+  // While the servers enforce the provisioned limit, a standby's first MiB must fit at its
+  // creation.
+  [[nodiscard]] bool can_create_standby(std::uint64_t size_bytes) const {
+    return !can_overcommit() || is_thin_provisioned() || may_fill_up() ||
+           get_free_bytes() >= std::min(size_bytes, kMiB);
   }
   [[nodiscard]] std::uint64_t get_standby_capacity() const {
     return get_lendable_bytes() + unwritten_bytes_.value_or(0);
@@ -214,7 +207,6 @@ class SpaceAccount {
   std::optional<std::uint64_t> unwritten_bytes_;
   std::uint64_t standby_size_bytes_ = 0;
   std::uint64_t standby_stored_bytes_ = 0;
-  std::uint64_t standby_provisioned_bytes_ = 0;
   std::optional<std::uint64_t> thin_room_bytes_;
   std::uint64_t reserved_bytes_ = 0;
   std::vector<Reservation> reservations_;  // Oldest first.

@@ -17,6 +17,9 @@ constexpr std::uint64_t kMinStandbyBytes = kMiB;
 constexpr double kDisplacementFactor = 1.25;
 // A source replaces a standby for its domain only while fewer of its standbys are being filled.
 constexpr std::size_t kMaxFillingCount = 4;
+// The time in which a slow server must catch up, once it is rid of its members. It is shorter than
+// a verdict.
+constexpr Duration kSlowHolderTimeout = std::chrono::seconds(20);
 
 // What the standbys of `node` may occupy beside those of its disk's other shards. A shard lends
 // free space, but not what its members have reserved.
@@ -216,6 +219,8 @@ void StandbyPlanner::review_option(const Option& option, Time now) {
       return option.replica.rules.has_reserved_standby()
                  ? replace_standby(option, target, now)
                  : evict_standby(pair_id, target.index, now);
+    } else if (has_better_holder(option, target, now)) {
+      evict_standby(pair_id, target.index, now);
     } else {
       task->follow_replica(option.replica);
       evict_surplus_standbys(pair_id, target);
@@ -241,13 +246,39 @@ void StandbyPlanner::replace_standby(const Option& option, const Node& holder, T
   start_standby(option, *target, now);
 }
 
+// A former member may report its cached copy only after a whole copy has begun elsewhere.
+bool StandbyPlanner::has_better_holder(const Option& option, const Node& target, Time now) const {
+  const ReportedReplica& replica = option.replica;
+  const Candidate* copy = target.find_copy(replica.pair_id);
+  if (replica.rules.has_reserved_standby() ||
+      (copy != nullptr && copy->stored_bytes >= replica.stored_bytes / 2)) {
+    return false;
+  }
+  const Node* holder = find_holder(option, now);
+  return holder != nullptr && holder != &target && holder->is_reporting &&
+         option.count_shared_domains(*holder) <= option.count_shared_domains(target) &&
+         holder->estimate_missing_bytes(replica.pair_id, replica.stored_bytes,
+                                        replica.last_sequence) < replica.stored_bytes / 2;
+}
+
+// Most verdicts of peers are transient, and rebuilding a server's standbys takes far longer.
+bool StandbyPlanner::can_stay_on_slow_node(PairId pair_id, const Node& node, Time now) const {
+  if (node.reported_health != NodeHealth::kHealthy) return false;
+  if (now - node.slow_since < kSlowHolderTimeout) return true;
+  const Task* task = queue_.find_task(pair_id);
+  return task != nullptr && task->assignment && task->assignment->target == node.index &&
+         task->assignment->remaining_bytes <= kMiB + task->assignment->written_bytes_per_second;
+}
+
 // A server that has just fallen silent will probably return, and then lack only a delta.
 bool StandbyPlanner::can_keep(const Option& option, const Node& target, Time now) const {
   const bool is_available =
-      target.is_reporting ? target.is_in_service() && !target.is_slow
-                          : !target.is_replaced() &&
-                                (hold_down_.is_active() ||
-                                 is_recent(target.reported_at, policy_.correlated_hold_down, now));
+      target.is_reporting
+          ? target.is_in_service() &&
+                (!target.is_slow || can_stay_on_slow_node(option.replica.pair_id, target, now))
+          : !target.is_replaced() &&
+                (hold_down_.is_active() ||
+                 is_recent(target.reported_at, policy_.correlated_hold_down, now));
   return is_available && target.rack != option.node.rack && target.rack != option.peer.rack &&
          (target.get_room_for(option.replica.pair_id) >= option.replica.size_bytes ||
           (target.space.can_overcommit() && !option.replica.rules.has_reserved_standby()));
@@ -281,10 +312,10 @@ std::optional<std::vector<PairId>> StandbyPlanner::list_displaced(const Option& 
   std::vector<PairId> pair_ids;
   const std::uint64_t cost = get_cost(option, target);
   if (cost == 0) return pair_ids;
-  const std::uint64_t margin =
-      target.space.get_standby_margin(get_standby_provisioned_size(option.replica.size_bytes));
-  if (target.space.get_free_bytes() < margin && target.find_copy(option.replica.pair_id) == nullptr)
+  if (!target.space.can_create_standby(option.replica.size_bytes) &&
+      target.find_copy(option.replica.pair_id) == nullptr) {
     return std::nullopt;
+  }
   const auto get_planned_bytes = [this](const Node& node) {
     const auto planned = planned_bytes_.find(node.index);
     return planned == planned_bytes_.end() ? 0 : planned->second;

@@ -79,6 +79,8 @@ class StandbyPlanner {
   // The node in the best domain whose copy of the pair lacks the least, among those that can keep
   // it.
   [[nodiscard]] const Node* find_holder(const Option& option, Time now) const;
+  [[nodiscard]] bool has_better_holder(const Option& option, const Node& target, Time now) const;
+  [[nodiscard]] bool can_stay_on_slow_node(PairId pair_id, const Node& node, Time now) const;
   [[nodiscard]] bool can_keep(const Option& option, const Node& target, Time now) const;
   // The less useful standbys that have to leave `target`, or nothing if that would not suffice.
   [[nodiscard]] std::optional<std::vector<PairId>> list_displaced(const Option& option,

@@ -141,6 +141,9 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   }
   node.space.apply_report(report, now);
   node.is_snapshot_space_low = report.is_snapshot_space_low();
+  node.blocked_fetch_ids.clear();
+  for (const std::uint64_t id : report.blocked_fetch_ids()) node.blocked_fetch_ids.emplace_back(id);
+  node.awaited_revert_bytes = report.awaited_revert_bytes();
   was_snapshot_space_low_ |= node.is_snapshot_space_low;
   changed_pair_ids_.clear();
   if (report.has_inventory()) apply_inventory(node, report, now);

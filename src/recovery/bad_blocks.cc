@@ -64,7 +64,7 @@ std::vector<std::uint64_t> list_inherited_blocks(const Store& store, const Repli
 
 // The last cutover's source and candidate are the members, which can be asked.
 bool may_have_been_read(const Replica& member, const BlockOrigin& origin) {
-  const PairHistory history = member.get_history();
+  const PairHistory history = member.get_history().include_ancestry();
   return std::ranges::any_of(history.get_list().cutovers(), [&](const pb::Cutover& cutover) {
     return cutover.epoch() > origin.cutover_epoch &&
            cutover.epoch() < history.get_cutover_epoch() && !cutover.has_copied_all_marks();
@@ -160,7 +160,7 @@ BlockMatch match_block(const Replica& former, const PairHistory& history, std::u
                        const BlockOrigin& origin) {
   const pb::ReplicaRecord& record = former.get_record();
   const StoredReplica& stored = former.get_stored();
-  const auto descent = history.find_descent(former.get_history());
+  const auto descent = history.find_block_descent(former.get_history());
   if (!former.is_former_member() || record.is_stale() || record.is_suspect() || !descent ||
       stored.last_sequence < origin.sequence) {
     return BlockMatch::kNone;
@@ -186,7 +186,7 @@ BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId memb
   const PairId id = copy.get_store_id();
   const pb::KeptBlocks& kept = copy.get_record().kept_blocks();
   const std::uint64_t index = offset / kChunkSize;
-  const auto descent = history.find_descent(copy.get_history());
+  const auto descent = history.find_block_descent(copy.get_history());
   // A block that is not written may have been cleared by a copy that stopped inside its chunk.
   if (!copy.get_record().has_kept_blocks() || !copy.can_supply_blocks() || !descent ||
       kept.has_own_revert() || kept.last_sequence() < origin.sequence ||
@@ -223,7 +223,8 @@ BlockMatch match_kept_block(const Store& store, const Replica& copy, NodeId memb
 bool is_removed_from_pair(NodeId node_id, Epoch cutover_epoch, const pb::CutoverList& cutovers,
                           Epoch origin_epoch) {
   bool was_member = cutover_epoch == origin_epoch;
-  for (const pb::Cutover& cutover : cutovers.cutovers()) {
+  const PairHistory history = PairHistory(cutovers).include_ancestry();
+  for (const pb::Cutover& cutover : history.get_list().cutovers()) {
     const bool is_source = cutover.source_node_id() == node_id;
     if (cutover.epoch() > origin_epoch) return was_member && !is_source;
     was_member |= is_source && cutover.epoch() == origin_epoch && cutover_epoch < origin_epoch;

@@ -47,7 +47,8 @@ void ChunkSender::outdate_reads(ByteRange range) {
   }
 }
 
-void ChunkSender::read_ahead(std::uint64_t byte_limit, CopyQueue& queue) {
+void ChunkSender::read_ahead(std::uint64_t byte_limit, std::uint64_t volume_size,
+                             CopyQueue& queue) {
   const std::uint64_t size = store_.find_replica(pair_id_)->size;
   while (read_ahead_bytes_ < byte_limit && reads_.size() < kMaxReadCount) {
     const std::optional<CopySchedule::Step> step = schedule_.take_step();
@@ -56,25 +57,32 @@ void ChunkSender::read_ahead(std::uint64_t byte_limit, CopyQueue& queue) {
     const auto read = reads_.emplace_back(std::make_shared<ChunkRead>());
     read->step = *step;
     read->version = store_.get_chunk_version(pair_id_, index);
-    // A mask above that of the whole chunk has blocks of a larger candidate.
-    const DirtyBlocks::Mask chunk_mask = compute_block_mask(index, {0, size});
-    read->clears_chunk = read->version == 0 || step->chunk.mask >= chunk_mask;
-    read->mask = read->clears_chunk ? store_.get_written_blocks(pair_id_, index) : step->chunk.mask;
-    // The last chunk of a larger candidate must be cleared, and a step must send something.
-    if (const DirtyBlocks::Mask mask = step->chunk.mask & ~step->kept_mask;
-        step->kept_mask != 0 && read->version != 0 && mask != 0 && step->chunk.mask <= chunk_mask) {
+    // Either replica may be larger than the volume. The source's blocks beyond its end hold no
+    // data, and a smaller candidate would refuse them.
+    const DirtyBlocks::Mask candidate_mask = compute_prefix_mask(
+        index, std::max(std::min(size, volume_size), schedule_.get_candidate_end_offset()));
+    DirtyBlocks::Mask& dirty_mask = read->step.chunk.mask;
+    dirty_mask = (dirty_mask & candidate_mask) != 0 ? dirty_mask & candidate_mask : candidate_mask;
+    read->common_mask = candidate_mask & compute_prefix_mask(index, size);
+    read->clears_chunk = read->version == 0 || dirty_mask >= read->common_mask;
+    // The last chunk may have stored zeros beyond the end, also from a clone's origin.
+    read->mask = read->clears_chunk ? store_.get_written_blocks(pair_id_, index) & read->common_mask
+                                    : dirty_mask;
+    // A step must send something.
+    if (const DirtyBlocks::Mask mask = dirty_mask & ~step->kept_mask;
+        step->kept_mask != 0 && read->version != 0 && mask != 0) {
       read->clears_chunk = false;
       read->mask = mask;
     }
-    // A clone's origin may have stored zeros beyond its end, in the last chunk.
-    read->mask &= chunk_mask;
-    if (read->mask == 0) {
+    const DirtyBlocks::Mask stored_mask = read->mask & read->common_mask;
+    if (stored_mask == 0) {
       read->content.emplace();
+      pad_content(*read);
       continue;
     }
-    const std::uint64_t first_block = std::countr_zero(read->mask);
+    const std::uint64_t first_block = std::countr_zero(stored_mask);
     read->range = {index * kChunkSize + first_block * kBlockSize,
-                   (std::bit_width(read->mask) - first_block) * kBlockSize};
+                   (std::bit_width(stored_mask) - first_block) * kBlockSize};
     read_ahead_bytes_ += read->range.length;
     // `reads_` is the only owner, so the pointer expires with this object.
     queue.submit_operation(read->range.length, runtime_.get_time(),
@@ -98,6 +106,7 @@ void ChunkSender::start_read(const std::shared_ptr<ChunkRead>& read, IoTicket ti
                 completed->content = std::move(content);
                 if (completed->clears_chunk) skip_zero_blocks(*completed);
                 list_lost_blocks(*completed);
+                if (completed->mask > completed->common_mask) pad_content(*completed);
                 on_readable_();
               });
 }
@@ -141,17 +150,23 @@ void ChunkSender::skip_zero_blocks(ChunkRead& read) {
 // The candidate may have the only intact copy of a bad block, so zeros replace the chunk's
 // clearing.
 void ChunkSender::fill_chunk(ChunkRead& read) {
-  const std::uint64_t start = read.step.index * kChunkSize;
-  const ByteRange range{start, std::min(kChunkSize, store_.find_replica(pair_id_)->size - start)};
-  // The last chunk of a larger candidate must be cleared.
-  if (read.step.chunk.mask > compute_block_mask(read.step.index, range)) return;
+  read.mask = read.common_mask | read.step.chunk.mask;
+  read.clears_chunk = false;
+  pad_content(read);
+}
+
+// Adds zeros up to the last block of `read.mask`, which a larger candidate may have listed beyond
+// the source's end.
+void ChunkSender::pad_content(ChunkRead& read) {
+  if (read.mask == 0) return;
+  const ByteRange range{read.step.index * kChunkSize, std::bit_width(read.mask) * kBlockSize};
   Buffer data = Buffer::allocate_zeroed(range.length);
-  std::ranges::copy(read.content->data.as_span(), data.data() + (read.range.offset - start));
+  if (read.range.length != 0)
+    std::ranges::copy(read.content->data.as_span(),
+                      data.data() + (read.range.offset - range.offset));
   read.content->data = std::move(data);
   read_ahead_bytes_ += range.length - read.range.length;
   read.range = range;
-  read.mask = compute_block_mask(read.step.index, range);
-  read.clears_chunk = false;
 }
 
 std::optional<ChunkSender::Piece> ChunkSender::take_piece(std::uint64_t size_limit) {

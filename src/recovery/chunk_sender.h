@@ -42,8 +42,10 @@ class ChunkSender final : public WriteObserver {
   void outdate_reads(ByteRange range);
   [[nodiscard]] CopySchedule& get_schedule() { return schedule_; }
 
-  // Queues reads until about `byte_limit` bytes are waiting to be taken.
-  void read_ahead(std::uint64_t byte_limit, CopyQueue& queue);
+  // Queues reads until about `byte_limit` bytes are waiting to be taken. The candidate has at least
+  // `volume_size` bytes, and may be smaller than the source after a failed resize. Nothing beyond
+  // `volume_size` is sent, so it must include a pending resize, which may have been committed.
+  void read_ahead(std::uint64_t byte_limit, std::uint64_t volume_size, CopyQueue& queue);
   // The next bad block that take_piece() would replace with an error marker, although its
   // checksum could identify it on the candidate. resolve_lost_block() removes it.
   [[nodiscard]] std::optional<std::uint64_t> find_lost_block() const;
@@ -71,7 +73,8 @@ class ChunkSender final : public WriteObserver {
  private:
   struct ChunkRead {
     CopySchedule::Step step;
-    DirtyBlocks::Mask mask = 0;  // What is still to be sent.
+    DirtyBlocks::Mask mask = 0;         // What is still to be sent.
+    DirtyBlocks::Mask common_mask = 0;  // The blocks that both replicas are known to have.
     bool clears_chunk = false;
     Sequence version;  // When the read began. 0 if the chunk held no data.
     ByteRange range;
@@ -84,6 +87,7 @@ class ChunkSender final : public WriteObserver {
   static void skip_zero_blocks(ChunkRead& read);
   static void list_lost_blocks(ChunkRead& read);
   void fill_chunk(ChunkRead& read);
+  void pad_content(ChunkRead& read);
   void finish_read(Piece& piece);
   void extend_empty_run(Piece& piece);
   void forget_bad_blocks(ByteRange range);

@@ -46,6 +46,8 @@ bool CopySchedule::add_candidate_list(const pb::ChunkList& list) {
     const std::uint64_t index = list.indexes(i);
     const DirtyBlocks::Mask mask = ~(i < list.clean_masks_size() ? list.clean_masks(i) : 0);
     if (index >= candidate_end_index_ || mask == 0) return false;
+    candidate_end_offset_ =
+        std::max(candidate_end_offset_, index * kChunkSize + std::bit_width(mask) * kBlockSize);
     // Unless this replica lists the chunk too, it has not changed it since the watermark.
     dirty_.add_blocks(index, {mask, watermarks_.find_span(index).sequence});
     for (DirtyBlocks::Mask rest = mask & find_kept_mask(index); rest != 0; rest &= rest - 1)

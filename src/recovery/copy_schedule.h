@@ -42,6 +42,8 @@ class CopySchedule {
   [[nodiscard]] bool is_finished() const { return is_listed() && dirty_.get_chunk_count() == 0; }
   [[nodiscard]] std::size_t get_dirty_chunk_count() const { return dirty_.get_chunk_count(); }
   [[nodiscard]] bool has_finished_pass() const { return has_finished_pass_; }
+  // The end of the last block that the candidate has listed, and so a lower bound on its size.
+  [[nodiscard]] std::uint64_t get_candidate_end_offset() const { return candidate_end_offset_; }
   // Whether the candidate keeps anything that it held before.
   [[nodiscard]] bool is_reusing_data() const { return watermarks_.get_highest() != 0; }
   // The candidate has to know this before it keeps a watermark or completes.
@@ -74,6 +76,7 @@ class CopySchedule {
   absl::btree_set<std::uint64_t> kept_offsets_;  // See Step::kept_mask.
   std::optional<ChangeLister> lister_;           // Empty until the candidate has answered.
   std::uint64_t candidate_end_index_ = 0;
+  std::uint64_t candidate_end_offset_ = 0;
   // The committed sequence at the start of the running pass.
   std::optional<Sequence> pass_sequence_;
   std::uint64_t next_index_ = 0;

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/injected_bug.h"
+#include "protocol/volume_operation.h"
 #include "recovery/bad_blocks.h"
 
 namespace bulkhead {
@@ -149,8 +150,12 @@ bool CopySource::has_sent_everything() const {
 
 // Marks change until the seal, so they are sent after it.
 std::vector<BadBlock> CopySource::list_unsent_marks(std::size_t limit) const {
-  if (state_ < State::kSealing) return {};
-  return context_.store.list_bad_blocks(pair_id_, {next_mark_offset_, kMaxVolumeSize}, limit);
+  if (state_ < State::kSealing || find_replica() == nullptr) return {};
+  // After a failed resize, the candidate would refuse a mark beyond the volume's end.
+  const std::uint64_t size = get_reserved_size(find_replica()->get_config());
+  if (next_mark_offset_ >= size) return {};
+  return context_.store.list_bad_blocks(pair_id_, {next_mark_offset_, size - next_mark_offset_},
+                                        limit);
 }
 
 bool CopySource::is_reusing_data() const {
@@ -373,7 +378,8 @@ void CopySource::send_data() {
     if (count == kMaxTurnPieceCount || turn_bytes >= kMaxTurnSize)
       return schedule_step(kNextTurnDelay);
     const Time now = context_.runtime.get_time();
-    sender_->read_ahead(read_ahead_size, context_.read_queues.select_queue(is_background()));
+    sender_->read_ahead(read_ahead_size, get_reserved_size(find_replica()->get_config()),
+                        context_.read_queues.select_queue(is_background()));
     if (!next_piece_) {
       if (search_next_sent_block()) return;
       const bool yields = should_yield();

@@ -47,6 +47,7 @@ class CopyTarget {
     bool is_flush_pending = false;
     std::uint64_t completing_copy_id = 0;  // Its source waits for the flush of its completion.
     bool is_out_of_space = false;          // For what it shares with clones, or has to keep.
+    bool may_overcommit = false;
     CopySourceFacts source_facts;
     std::optional<std::uint64_t> refilled_chunk_index;
     // The blocks that a checksum has shown to differ from those that the source has lost.

@@ -14,6 +14,11 @@ namespace bulkhead {
 // The most chunks that one CopyData clears.
 inline constexpr std::uint64_t kMaxEmptyRunLength = 256;
 
+// The blocks of the chunk `index` that are within the first `size` bytes of a replica.
+inline std::uint64_t compute_prefix_mask(std::uint64_t index, std::uint64_t size) {
+  return index * kChunkSize < size ? compute_block_mask(index, {0, size}) : 0;
+}
+
 // The blocks that a copy has yet to send, as one bit mask for each chunk.
 class DirtyBlocks {
  public:

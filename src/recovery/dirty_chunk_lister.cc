@@ -33,7 +33,8 @@ pb::ChunkList DirtyChunkLister::take_list() {
   if (is_bug_injected("copy_ignores_dirty_chunks")) dirty_ = {};
   std::uint64_t end_index = lister_.get_end_index();
   const std::uint64_t start = first_index_ * kChunkSize;
-  const std::uint64_t end = std::min(end_index * kChunkSize, store_.find_replica(pair_id_)->size);
+  const std::uint64_t size = store_.find_replica(pair_id_)->size;
+  const std::uint64_t end = std::min(end_index * kChunkSize, size);
   if (start < end) {
     const auto bad_blocks = store_.list_bad_blocks(pair_id_, {start, end - start}, kListSize);
     for (const BadBlock& block : bad_blocks) dirty_.add_change({{block.offset, kBlockSize}});
@@ -44,8 +45,9 @@ pb::ChunkList DirtyChunkLister::take_list() {
   while (const auto index = dirty_.find_chunk(0, end_index)) {
     list.add_indexes(*index);
     // A copy that stopped inside a chunk may have cleared blocks that nobody lists.
-    const DirtyBlocks::Chunk chunk = dirty_.take_chunk(*index);
-    list.add_clean_masks(chunk.version == kUnknownVersion ? 0 : ~chunk.mask);
+    DirtyBlocks::Chunk chunk = dirty_.take_chunk(*index);
+    if (chunk.version == kUnknownVersion) chunk.mask |= compute_prefix_mask(*index, size);
+    list.add_clean_masks(~chunk.mask);
   }
   return list;
 }

@@ -55,6 +55,13 @@ class Pacer {
     if (account_ != nullptr) account_->reserve_bytes(compute_wire_size(size), now);
   }
 
+  // For a message that was charged as `charged_size` bytes, and has had only `size`.
+  void refund_message(std::uint64_t charged_size, std::uint64_t size, Time now) {
+    bucket_.consume(static_cast<double>(compute_wire_size(size)) -
+                        static_cast<double>(compute_wire_size(charged_size)),
+                    now);
+  }
+
   [[nodiscard]] std::uint64_t compute_wire_size(std::uint64_t size) const {
     const std::uint64_t stream_bytes = size + kFramingSize + size / kTlsOverheadDivisor;
     const std::uint64_t segment_count = (stream_bytes + segment_size_ - 1) / segment_size_;

@@ -316,6 +316,7 @@ Repairer::Progress Repairer::request_block(Replica& replica, Repair& repair,
     *fetch.mutable_history() = replica.get_history().get_list();
     fetch.set_cutover_epoch(replica.get_record().cutover_epoch());
   }
+  request.message_size = message.ByteSizeLong();
   request.link->send(message);
   request.link->expect_reply();
   pacer_.charge_message(kBlockSize, now);
@@ -336,6 +337,11 @@ void Repairer::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffe
   Request& request = entry->second;
   if (!std::exchange(request.is_outstanding, false)) return;
   request.is_answered = true;
+  // Most holders lack the block, and their answers would otherwise take most of the rate.
+  if (payload.empty()) {
+    pacer_.refund_message(kBlockSize, request.message_size + message.ByteSizeLong(),
+                          runtime_.get_time());
+  }
   request.rules_out_checksums = block.rules_out_checksums();
   if (runtime_.get_time() - request.first_sent_at < kAttemptTimeout / 2)
     attempt_timeouts_.erase(sender);

@@ -69,6 +69,7 @@ class Repairer {
     Time sent_at = Time::min();
     Duration timeout{};  // Of a single attempt.
     Epoch epoch;
+    std::uint64_t message_size = 0;
     bool is_for_peer = false;
     bool uses_acknowledged_origin = false;
     bool is_for_substitute = false;

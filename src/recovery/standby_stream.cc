@@ -164,8 +164,7 @@ void StandbyStream::update_state(bool has_unsent_piece) {
   if (state_ == State::kQueuing && !has_unsent_piece && sender_.is_finished()) {
     state_ = State::kSending;
     pass_version_ = replica_.get_stored().last_sequence;
-    may_have_superseded_blocks_ =
-        !entries_.empty() && !is_bug_injected("stream_replays_old_blocks");
+    if (!is_bug_injected("stream_replays_old_blocks")) remove_superseded_blocks();
     sent_position_.reset();
     update_pool_rate();
   }
@@ -220,12 +219,6 @@ std::optional<ChunkSender::Piece> StandbyStream::take_batch(std::uint64_t size_l
       !pool_.has_window(granted_rate_, unacknowledged_bytes_)) {
     return std::nullopt;
   }
-  if (may_have_superseded_blocks_) {
-    // Only a write that both members have can stand for an earlier one.
-    if (replica_.get_stored().committed_sequence < pass_version_) return std::nullopt;
-    remove_superseded_blocks();
-    may_have_superseded_blocks_ = false;
-  }
   const Sequence last_sequence = is_bug_injected("stream_sends_uncommitted")
                                      ? replica_.get_stored().last_sequence
                                      : replica_.get_stored().committed_sequence;
@@ -253,7 +246,9 @@ std::optional<ChunkSender::Piece> StandbyStream::take_batch(std::uint64_t size_l
   const Duration lag =
       entries_.empty() ? Duration::zero() : runtime_.get_time() - entries_.front().queued_at;
   batch.set_unix_time_ms(to_milliseconds(runtime_.get_wall_time().time_since_epoch() - lag));
-  sender_.set_progress({.sequence = position}, piece);
+  // Before `pass_version_`, the standby lacks the superseded blocks. A source with an old disk may
+  // lack the writes that replace them, and would send nothing up to the watermark.
+  sender_.set_progress({.sequence = position >= pass_version_ ? position : Sequence()}, piece);
   return piece;
 }
 

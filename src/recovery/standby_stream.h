@@ -67,7 +67,7 @@ class StandbyStream final : public WriteObserver {
   };
 
   [[nodiscard]] bool is_pairing_current() const;
-  // The standby has every write up to this one once it has the batches so far.
+  // The batches so far have every write up to this one, except for superseded blocks.
   [[nodiscard]] Sequence get_position() const;
   void push_entry(Sequence sequence, ByteRange range, Buffer data);
   // Removes at most `size_limit` bytes of data from the first entry, and returns them.
@@ -92,7 +92,6 @@ class StandbyStream final : public WriteObserver {
   std::uint64_t written_bytes_ = 0;
   Sequence last_long_trim_;
   Sequence pass_version_;  // See StreamBatch.
-  bool may_have_superseded_blocks_ = false;
   std::optional<Sequence> sent_position_;
   std::uint64_t granted_rate_ = 0;
   std::uint64_t pooled_rate_ = 0;

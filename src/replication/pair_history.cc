@@ -14,6 +14,20 @@ bool is_same_cutover(const pb::Cutover& left, const pb::Cutover& right) {
                                            !is_recorded(left) || !is_recorded(right));
 }
 
+template <typename Source, typename Target>
+void copy_list(const Source& source, Target& target) {
+  target.set_history_id(source.history_id());
+  *target.mutable_cutovers() = source.cutovers();
+  target.set_is_truncated(source.is_truncated());
+}
+
+template <typename List>
+void keep_last_cutovers(List& list, int count) {
+  if (list.cutovers_size() <= count) return;
+  list.mutable_cutovers()->DeleteSubrange(0, list.cutovers_size() - count);
+  list.set_is_truncated(true);
+}
+
 }  // namespace
 
 PairHistory::PairHistory(pb::CutoverList list, Epoch cutover_epoch) : PairHistory(std::move(list)) {
@@ -25,13 +39,18 @@ PairHistory::PairHistory(pb::CutoverList list, Epoch cutover_epoch) : PairHistor
 }
 
 PairHistory PairHistory::create_promoted(std::uint64_t history_id, NodeId node_id,
-                                         Sequence sequence) {
+                                         Sequence sequence, const PairHistory& ancestry) {
   PairHistory history;
   history.list_.set_history_id(history_id);
   pb::Cutover& cutover = *history.list_.add_cutovers();
   cutover.set_epoch(history_id);
   cutover.set_source_node_id(node_id);
   cutover.set_last_sequence(sequence);
+  cutover.set_is_promotion(true);
+  // It also stands for the first cutover, if that has the same epoch.
+  cutover.set_has_copied_all_marks(true);
+  copy_list(ancestry.include_ancestry().list_, *history.list_.mutable_ancestry());
+  history.truncate_list();
   return history;
 }
 
@@ -44,10 +63,33 @@ void PairHistory::append_cutover(const pb::Cutover& cutover) {
 }
 
 void PairHistory::truncate_list() {
-  auto& cutovers = *list_.mutable_cutovers();
-  if (cutovers.size() <= kMaxCutoverCount) return;
-  cutovers.DeleteSubrange(0, cutovers.size() - kMaxCutoverCount);
-  list_.set_is_truncated(true);
+  keep_last_cutovers(list_, kMaxCutoverCount);
+  const int ancestry_limit = kMaxCutoverCount - list_.cutovers_size();
+  if (ancestry_limit == 0 || list_.ancestry().cutovers().empty()) return list_.clear_ancestry();
+  keep_last_cutovers(*list_.mutable_ancestry(), ancestry_limit);
+}
+
+PairHistory PairHistory::include_ancestry() const {
+  if (!list_.has_ancestry() || list_.cutovers().empty() || !list_.cutovers(0).is_promotion())
+    return *this;
+  pb::CutoverList list;
+  copy_list(list_.ancestry(), list);
+  list.mutable_cutovers()->MergeFrom(list_.cutovers());
+  return PairHistory(std::move(list));
+}
+
+// The promoted copy may be stale, so only a cutover fixes what its sequence numbers mean.
+std::optional<PairHistory::Descent> PairHistory::find_block_descent(
+    const PairHistory& earlier) const {
+  if (earlier.get_id() == get_id()) return find_descent(earlier);
+  const PairHistory whole = include_ancestry();
+  const std::optional<Descent> descent = whole.find_descent(earlier.include_ancestry());
+  const auto& cutovers = whole.list_.cutovers();
+  if (!descent || descent->cutover_count == 0 ||
+      cutovers[cutovers.size() - descent->cutover_count].is_promotion()) {
+    return std::nullopt;
+  }
+  return descent;
 }
 
 bool PairHistory::prove_cutovers(const WriterReport& report) {

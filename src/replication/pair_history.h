@@ -41,8 +41,9 @@ class PairHistory {
   explicit PairHistory(pb::CutoverList list) : list_(std::move(list)) { truncate_list(); }
   // Every program records `cutover_epoch`, the epoch of the last cutover, but not all keep `list`.
   PairHistory(pb::CutoverList list, Epoch cutover_epoch);
-  // Descends from no other history.
-  static PairHistory create_promoted(std::uint64_t history_id, NodeId node_id, Sequence sequence);
+  // Descends from no other history. `ancestry` is the promoted copy's history.
+  static PairHistory create_promoted(std::uint64_t history_id, NodeId node_id, Sequence sequence,
+                                     const PairHistory& ancestry = {});
 
   void append_cutover(const pb::Cutover& cutover);
   // Proves the cutovers during which the client was the writer. Returns whether any lacked proof.
@@ -56,6 +57,11 @@ class PairHistory {
   [[nodiscard]] Epoch find_cutover_epoch_before(Sequence sequence) const;
   // Empty unless this history is known to equal or continue `earlier`.
   [[nodiscard]] std::optional<Descent> find_descent(const PairHistory& earlier) const;
+  // The cutovers before and after its promotions, as one history.
+  [[nodiscard]] PairHistory include_ancestry() const;
+  // Like find_descent(), but also across promotions that follow the cutover which ended `earlier`.
+  // A promotion may drop acknowledged writes, so this is no reason to release a replica.
+  [[nodiscard]] std::optional<Descent> find_block_descent(const PairHistory& earlier) const;
   // Whether a cutover since `earlier` may have dropped an acknowledged write of a replica with that
   // history, which has committed `sequence` and knows no later writer than `writer_number`.
   [[nodiscard]] bool may_drop_acknowledged_write(const PairHistory& earlier, Sequence sequence,

@@ -242,7 +242,8 @@ void Replica::finish_rebuild() {
 
 // An operator has declared that this replica's data is the volume's.
 void Replica::promote_kept_copy(const pb::VolumeConfig& config) {
-  set_history(PairHistory::create_promoted(config.history_id(), node_id_, stored_.last_sequence));
+  set_history(PairHistory::create_promoted(config.history_id(), node_id_, stored_.last_sequence,
+                                           get_history()));
   forwarded_ranges_.clear();
   record_.clear_copy_progress();
   record_.clear_is_stale();

@@ -20,6 +20,8 @@ constexpr std::uint64_t kExtraPinCreditDivisor = 32;
 constexpr Duration kIdleGrantInterval = std::chrono::milliseconds(500);
 // A withdrawal renews the requests of the other reverts that were checked within this time.
 constexpr Duration kRevertRequestLifetime = std::chrono::seconds(5);
+// Longer than the controller's longest delay before it repeats a revert.
+constexpr Duration kRefusedRevertLifetime = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -135,6 +137,10 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_own_revert(
   const std::uint64_t unreserved_bytes = replicas_.get_space().compute_unreserved_bytes();
   if (own_bytes + other_bytes > unreserved_bytes) {
     account.revert_lacking_bytes = own_bytes + other_bytes - unreserved_bytes;
+    std::erase_if(refused_reverts_, [this](const auto& entry) {
+      return runtime_.get_time() - entry.second.requested_at >= kRefusedRevertLifetime;
+    });
+    refused_reverts_[get_owner_id(replica.get_config())] = *account.revert_request;
     return pb::SNAPSHOT_NO_SPACE;
   }
   // A revert keeps its space while it waits for its peer. To wait for space that another shard
@@ -163,7 +169,10 @@ void SnapshotSpace::withdraw_ended_revert(const Replica& replica, Account& accou
     return;
   }
   account.revert_request.reset();
-  if (progress.revert_refusal() == pb::SNAPSHOT_NOT_REFUSED) return;  // It has used the space.
+  if (progress.revert_refusal() == pb::SNAPSHOT_NOT_REFUSED) {  // It has used the space.
+    refused_reverts_.erase(get_owner_id(replica.get_config()));
+    return;
+  }
   withdraw_requests();
 }
 
@@ -181,6 +190,15 @@ void SnapshotSpace::withdraw_requests() {
 std::uint64_t SnapshotSpace::get_revert_lacking_bytes(PairId id) const {
   const auto found = accounts_.find(id);
   return found != accounts_.end() ? found->second.revert_lacking_bytes : 0;
+}
+
+std::uint64_t SnapshotSpace::compute_awaited_revert_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [id, request] : refused_reverts_) {
+    if (runtime_.get_time() - request.requested_at < kRefusedRevertLifetime)
+      byte_count += request.byte_count;
+  }
+  return byte_count;
 }
 
 void SnapshotSpace::consume_grant(const Replica& replica, std::uint64_t byte_count) {

@@ -54,6 +54,8 @@ class SnapshotSpace {
   [[nodiscard]] std::vector<PairId> list_waiting_ids() const;
   // What the disk lacked at the last check of a revert in this pairing.
   [[nodiscard]] std::uint64_t get_revert_lacking_bytes(PairId id) const;
+  // What the reverts that were recently refused for space, and will be repeated, would pin here.
+  [[nodiscard]] std::uint64_t compute_awaited_revert_bytes() const;
   // What the disk lacks for the smallest write that it has just refused, or 0.
   [[nodiscard]] std::uint64_t compute_lacking_bytes() const;
   // While it stays the same, can_write() need not be asked again for a write that it has refused.
@@ -119,6 +121,7 @@ class SnapshotSpace {
   std::uint64_t set_aside_bytes_ = 0;            // The sum of the mirrors' grants.
   std::map<std::uint64_t, Time> refusal_times_;  // By the bytes that a write would pin.
   Time refusing_since_;                          // Without a break.
+  std::map<VolumeId, RevertRequest> refused_reverts_;
   absl::btree_set<PairId> blocked_fetch_ids_;
   std::uint64_t generation_ = 0;
   Timer return_timer_{runtime_};

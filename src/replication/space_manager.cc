@@ -276,6 +276,15 @@ bool SpaceManager::make_room_for_write(const Replica& replica, ByteRange range, 
          make_room_for_write(replica, range, is_trim);
 }
 
+// Once the disk exceeds its limit, update_provisioning_limit() lifts that for all replicas.
+bool SpaceManager::retry_without_provisioning_limit(absl::FunctionRef<bool()> allocation) {
+  if (!has_credits_ || !is_provisioning_limited_ || is_awaiting_space()) return false;
+  store_.set_provisioning_limited(is_provisioning_limited_ = false);
+  const bool has_succeeded = allocation();
+  store_.set_provisioning_limited(is_provisioning_limited_ = true);
+  return has_succeeded;
+}
+
 // A message may take several installs into one chunk, and each asks for room for a new one.
 bool SpaceManager::make_room_for_standby() {
   if (file_system_free_bytes_ < kFileSystemStandbyBytes) return false;
@@ -393,8 +402,16 @@ bool SpaceManager::evict_one_candidate(Eviction eviction, PairId spared_id) {
 
 bool SpaceManager::evict_for_allocation(std::uint64_t byte_count, Eviction eviction,
                                         PairId spared_id) {
-  const auto victims = list_victims(eviction, spared_id);
-  if (!victims.empty() && !is_volume_available(victims.front().second)) {
+  auto victims = list_victims(eviction, spared_id);
+  // The eviction of an unreserved replica frees only physical space.
+  if (has_credits_ && is_provisioning_limited_ && byte_count > compute_unprovisioned_bytes()) {
+    std::erase_if(victims, [this](const auto& victim) {
+      return !store_.find_replica(victim.second)->is_reserved;
+    });
+  }
+  if (victims.empty()) return false;
+  const PairId victim_id = std::ranges::min(victims).second;
+  if (!is_volume_available(victim_id)) {
     std::vector<PairId> ids;
     ids.reserve(victims.size());
     for (const auto& [rank, id] : victims) ids.push_back(id);
@@ -404,7 +421,7 @@ bool SpaceManager::evict_for_allocation(std::uint64_t byte_count, Eviction evict
       return false;
     }
   }
-  return evict_one_candidate(eviction, spared_id);
+  return try_evict_replica(victim_id);
 }
 
 bool SpaceManager::try_evict_replica(PairId id) {
@@ -605,10 +622,11 @@ Status SpaceManager::fit_candidate(Replica& candidate, const pb::BeginCopy& begi
     return make_error(StatusCode::kResourceExhausted, "no space to grow volume {}",
                       format_volume_id(id));
   }
-  store_.request_free_bytes(begin.pinned_bytes() -
-                            std::min(begin.pinned_bytes(), store_.get_pinned_bytes(id)));
-  if (compute_reserved_bytes() - store_.get_pinned_bytes(id) + begin.pinned_bytes() >
-      store_.get_capacity()) {
+  const std::uint64_t added_bytes =
+      subtract_saturating(begin.pinned_bytes(), store_.get_pinned_bytes(id));
+  store_.request_free_bytes(added_bytes);
+  if (added_bytes >
+      std::min(store_.get_capacity() - compute_reserved_bytes(), compute_unreserved_bytes())) {
     return make_error(StatusCode::kResourceExhausted, "no space for the snapshots of volume {}",
                       format_volume_id(id));
   }

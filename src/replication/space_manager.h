@@ -50,6 +50,9 @@ class SpaceManager {
   bool make_room_for_write(const Replica& replica, ByteRange range, bool is_trim);
   // For a change of a member's block that is no write, and so must leave its credit alone.
   bool make_room_for_repair(const Replica& replica, ByteRange block);
+  // For a copy that may overcommit: repeats a failed `allocation` with only the physical limit.
+  // Returns its result, or false if that was the only limit already.
+  bool retry_without_provisioning_limit(absl::FunctionRef<bool()> allocation);
   // Call before each message for an evictable standby, which must not evict itself or another.
   [[nodiscard]] bool make_room_for_standby();
   // Of a sparse file's file system. Evicts caches and standbys if that is nearly full.

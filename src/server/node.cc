@@ -354,7 +354,10 @@ void Node::fill_report(pb::NodeReport& report) {
   if (snapshot_source_.is_active())
     report.set_needed_snapshot_rate(options_.bandwidth_bytes_per_second /
                                     kSnapshotBandwidthDivisor);
-  report.set_is_snapshot_space_low(replicator_.get_space().is_low());
+  const SnapshotSpace& space = replicator_.get_space();
+  report.set_is_snapshot_space_low(space.is_low());
+  for (const PairId id : space.get_blocked_fetch_ids()) report.add_blocked_fetch_ids(id);
+  report.set_awaited_revert_bytes(space.compute_awaited_revert_bytes());
   report.set_copied_bytes_total(copies_.get_copied_bytes() + snapshot_source_.get_sent_bytes());
   report.set_copy_wire_bytes_total(copies_.get_wire_bytes());
   absl::btree_set<NodeId> unreachable_ids;

@@ -4,6 +4,7 @@ import functools
 import os
 import signal
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -75,7 +76,9 @@ class CsiPlugin:
     """Has the controller service with `client_config`, and the node service with `agent_socket`."""
 
     def __init__(self, sandbox: Sandbox, name: str, client_config: Path | None = None,
-                 agent_socket: Path | None = None, protocol: str = "nbdfuse") -> None:
+                 agent_socket: Path | None = None, protocol: str = "nbdfuse",
+                 command: Sequence[object] = (BINARY_DIRECTORY / "bulkhead",)) -> None:
+        self.command = command
         self.sandbox = sandbox
         self.name = name
         self.directory = sandbox.directory / name
@@ -91,7 +94,7 @@ class CsiPlugin:
         self.start()
 
     def start(self) -> None:
-        self.process = self.sandbox.start(self.name, BINARY_DIRECTORY / "bulkhead", "csi",
+        self.process = self.sandbox.start(self.name, *self.command, "csi",
                                           "--config", self.directory / "config.toml")
         wait_until(lambda: self.get_code("GetPluginInfo") == "OK", f"plugin {self.name} answers")
 

@@ -78,9 +78,12 @@ class Sandbox:
 
     def __exit__(self, *exception_details: object) -> None:
         # A loop device belongs to no namespace. One that is in use is detached at its last close.
-        for line in self.run("losetup", "-lnO", "NAME,BACK-FILE").splitlines():
-            if any(name in line for name in self.list_mounted_files()):
-                self.try_run("losetup", "--detach", line.split()[0])
+        lines = self.run("losetup", "-lnO", "NAME,BACK-FILE").splitlines()
+        file_names = self.list_mounted_files()
+        devices = [line.split()[0] for line in lines if any(name in line for name in file_names)]
+        pins = [line.split()[0] for line in lines if set(line.split()[1:]) & set(devices)]
+        for device in pins + devices:
+            self.try_run("losetup", "--detach", device)
         self.holder.communicate()
         for process in self.processes:
             process.wait()

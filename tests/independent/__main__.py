@@ -13,11 +13,13 @@ from pathlib import Path
 from independent.checks import (
     API_LATENCY_LIMIT_SECONDS, check_record, get_p99_seconds, get_sick_period_calls,
     get_undisrupted_calls)
+from independent.csi_faults import CSI_EPISODES
 from independent.disk_faults import DISK_EPISODES
 from independent.network_faults import NETWORK_EPISODES
 from independent.record import Record
 from independent.runner import (
-    EPISODES, ROOTLESS_EPISODES, SMALL_DISK_EPISODES, RunOptions, draw_episodes, run_episodes)
+    EPISODES, PLUGIN_EPISODES, ROOTLESS_EPISODES, SMALL_DISK_EPISODES, RunOptions, draw_episodes,
+    run_episodes)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -42,6 +44,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="adds power loss and hung and failing disks; needs root and nbdkit")
     parser.add_argument("--domains", action="store_true",
                         help="uses three failure domains and small disks, and runs their episodes")
+    parser.add_argument("--csi", action="store_true",
+                        help="adds the episodes with the CSI driver; needs root and nbdfuse")
     parser.add_argument("--standby", action="store_true",
                         help="adds the standby episode, which stores up to 5 GiB")
     parser.add_argument("--upgrade-from", type=Path, metavar="PROGRAM",
@@ -56,6 +60,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--encrypt-all", action="store_true",
                         help="encrypts every volume, and searches disks and backups for plaintext")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES)
+    parser.add_argument("--in-order", action="store_true",
+                        help="runs each of the episodes once, regardless of --seconds")
     arguments = parser.parse_args()
     arguments.servers = arguments.servers or (6 if arguments.domains else 4)
     if arguments.domains and (arguments.servers % 3 or arguments.servers < 6):
@@ -63,16 +69,20 @@ def parse_arguments() -> argparse.Namespace:
     if arguments.encrypt_all and arguments.upgrade_from:
         parser.error("--encrypt-all excludes --upgrade-from, whose release cannot encrypt")
     if arguments.domains and not arguments.episodes:
-        arguments.episodes = list(SMALL_DISK_EPISODES)
+        arguments.episodes = [name for name in SMALL_DISK_EPISODES
+                              if arguments.csi or name not in PLUGIN_EPISODES]
     if not arguments.episodes:
         arguments.episodes = [
             *(name for name in ROOTLESS_EPISODES if name != "standby" or arguments.standby),
             *(NETWORK_EPISODES if arguments.netns else ()),
+            *(CSI_EPISODES if arguments.csi else ()),
             *(DISK_EPISODES if arguments.disk_faults else ())]
     if not arguments.netns and NETWORK_EPISODES.keys() & arguments.episodes:
         parser.error(f"the episodes {', '.join(NETWORK_EPISODES)} need --netns")
     if not arguments.domains and SMALL_DISK_EPISODES.keys() & arguments.episodes:
         parser.error(f"the episodes {', '.join(SMALL_DISK_EPISODES)} need --domains")
+    if not arguments.csi and PLUGIN_EPISODES.keys() & arguments.episodes:
+        parser.error(f"the episodes {', '.join(PLUGIN_EPISODES)} need --csi")
     return arguments
 
 
@@ -103,8 +113,8 @@ def main() -> int:
                          arguments.upgrade_from and arguments.upgrade_from.resolve(),
                          arguments.shuffle_upgrade, arguments.segments, arguments.mixed_episodes,
                          arguments.domains, arguments.encrypt_all)
-    record = run_episodes(
-        options, draw_episodes(arguments.seed, arguments.episodes, arguments.seconds))
+    record = run_episodes(options, arguments.episodes if arguments.in_order else draw_episodes(
+        arguments.seed, arguments.episodes, arguments.seconds))
     violations = check_record(record, arguments.api_limit_seconds)
     summary = {"seed": arguments.seed, **summarize_record(record), "violations": violations}
     print(json.dumps(summary))

@@ -21,6 +21,7 @@ COLLECTION = f"/v1/zones/{ZONE}/volumes"
 CALL_SECONDS = 6
 SICK_SECONDS = 8
 SICK_CALLER_COUNT = 600
+PUBLIC_KEY = "09" + "00" * 31  # The base point of X25519. Nothing opens the sealed data key.
 
 
 def call_until_final(cluster: Cluster, token: str | None, method: str, path: str,
@@ -46,6 +47,8 @@ def exercise_volume(testbed: Testbed, token: str, other_token: str, name: str) -
     path = f"{COLLECTION}/{name}"
 
     def call(method: str, target: str, body: object = None, key: str = "") -> Reply:
+        if testbed.encrypts_all_volumes and "/attach" in target and isinstance(body, dict):
+            body = body | {"public_key": PUBLIC_KEY}
         return call_until_final(testbed.cluster, token, method, target, body, f"{name}/{key}")
 
     def expect(description: str, actual: object, expected: object) -> None:

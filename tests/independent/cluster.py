@@ -18,6 +18,8 @@ from harness.namespace import enter_namespace
 COMMAND_TIMEOUT_SECONDS = 180
 API = "api-1"
 AGENTS = ("agent-1", "agent-2")
+BACKUP_STORE = "main"
+DOMAIN_COUNT = 3
 
 
 class CommandError(Exception):
@@ -64,6 +66,9 @@ class Cluster:
         self.directory = directory
         self.router_namespace: str | None = None
         self.key_file: Path | None = None  # A cluster of the previous release has none.
+        self.store_directory = directory / "store"
+        # The previous release has no domains, so its cluster gets them in the upgrade.
+        self.needs_domain_labels = False
 
     def run_program(self, *arguments: str, namespace: str | None = None,
                     program: Path | None = None) -> Any:
@@ -92,8 +97,10 @@ class Cluster:
     def create(self, zone_count: int, server_count: int, shard_count: int,
                has_namespaces: bool, has_domains: bool) -> None:
         """With domains the disks are small, so that an episode can fill them."""
-        options = (["--domains", "3", "--server-capacity", "96MiB"] if has_domains
-                   else ["--server-capacity", "2GiB"])
+        options = ["--server-capacity", "96MiB" if has_domains else "2GiB", "--set",
+                   f"api.backup_stores.{BACKUP_STORE}.url={self.store_directory.as_uri()}"]
+        if has_domains and not self.needs_domain_labels:
+            options += ["--domains", str(DOMAIN_COUNT)]
         self.run_dev("up", "--zones", str(zone_count), "--agents", str(len(AGENTS)),
                      "--servers-per-zone", ",".join([str(server_count)] + ["2"] * (zone_count - 1)),
                      "--shards", str(shard_count), "--server-bandwidth", "1Gbit", *options,
@@ -107,7 +114,12 @@ class Cluster:
                 "".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
 
     def get_processes(self) -> dict[str, Any]:
-        return {process["name"]: process for process in self.run_dev("status")["processes"]}
+        processes = {process["name"]: process for process in self.run_dev("status")["processes"]}
+        for name, process in processes.items():
+            if self.needs_domain_labels and process["zone"]:
+                index = (int(name.rpartition("-")[2]) - 1) % DOMAIN_COUNT
+                process["domain"] = f"{process['zone']}-domain-{index + 1}"
+        return processes
 
 
 class ApiConnection:

@@ -626,6 +626,8 @@ def run_etcd_loss_episode(testbed: Testbed, generator: random.Random) -> None:
 def wait_for_rebuild(testbed: Testbed) -> None:
     """Repeats `rebuild accept` until it succeeds."""
     api = ApiConnection(testbed.cluster)
+    if testbed.encrypts_all_volumes:  # Only etcd had the default.
+        testbed.enable_default_encryption()
     path = f"/v1/zones/{ZONE}/rebuild"
     wait_until(lambda: api.call("POST", path, {"action": "accept"}) is not None, 120,
                "the acceptance of the rebuild")

@@ -15,15 +15,19 @@ from independent.api_faults import API_EPISODES
 from independent.availability_faults import AVAILABILITY_EPISODES
 from independent.checks import RECOVERY_TIMEOUT_SECONDS
 from independent.cluster import Cluster, halt_process, wait_until
+from independent.combined_faults import COMBINED_EPISODES
 from independent.commit_observer import CommitObserver
+from independent.csi_faults import CSI_EPISODES
 from independent.disk_faults import DISK_EPISODES
 from independent.domain_faults import DOMAIN_EPISODES
-from independent.faults import PROCESS_EPISODES, Episode
+from independent.faults import GRANT_SECONDS, PROCESS_EPISODES, Episode
 from independent.former_member_faults import FORMER_MEMBER_EPISODES
 from independent.front_end_faults import FRONT_END_EPISODES
+from independent.group_faults import GROUP_EPISODES
 from independent.migration_faults import MIGRATION_EPISODES
 from independent.network_faults import NETWORK_EPISODES
 from independent.record import Interval, Record
+from independent.schedule_faults import SCHEDULE_EPISODES
 from independent.segment_faults import SEGMENT_EPISODES
 from independent.snapshot_faults import SNAPSHOT_EPISODES
 from independent.standby_faults import STANDBY_EPISODES
@@ -35,9 +39,11 @@ from independent.writer_faults import WRITER_EPISODES
 ROOTLESS_EPISODES = (
     PROCESS_EPISODES | AVAILABILITY_EPISODES | API_EPISODES | WRITER_EPISODES
     | FORMER_MEMBER_EPISODES | MIGRATION_EPISODES | SEGMENT_EPISODES | SNAPSHOT_EPISODES
-    | FRONT_END_EPISODES | STANDBY_EPISODES)
-SMALL_DISK_EPISODES = DOMAIN_EPISODES | THIN_EPISODES
-EPISODES = ROOTLESS_EPISODES | NETWORK_EPISODES | DISK_EPISODES | SMALL_DISK_EPISODES
+    | FRONT_END_EPISODES | STANDBY_EPISODES | GROUP_EPISODES | SCHEDULE_EPISODES)
+SMALL_DISK_EPISODES = DOMAIN_EPISODES | THIN_EPISODES | COMBINED_EPISODES
+PLUGIN_EPISODES = CSI_EPISODES | COMBINED_EPISODES
+EPISODES = (ROOTLESS_EPISODES | NETWORK_EPISODES | DISK_EPISODES | SMALL_DISK_EPISODES
+            | CSI_EPISODES)
 
 
 @dataclass
@@ -69,12 +75,14 @@ def draw_episodes(seed: int, names: list[str], duration_seconds: float) -> Itera
 def read_both_replicas(testbed: Testbed) -> None:
     """Kills the servers, and reads each volume from each of its members' disks alone."""
     cluster = testbed.cluster
-    configurations = [cluster.run_client("volume", "show", volume.id) for volume in testbed.volumes]
+    testbed.set_budget("0")  # Volumes may still be moving.
+    time.sleep(GRANT_SECONDS)
     processes = cluster.get_processes()
     for process in processes.values():
         if process["role"] == "server":
             halt_process(process["pid"], signal.SIGKILL)
-    for volume, configuration in zip(testbed.volumes, configurations):
+    for volume in testbed.volumes:
+        configuration = cluster.run_client("volume", "show", volume.id)
         for role in ("primary", "mirror"):
             start = time.monotonic()
             image = b"".join(
@@ -93,6 +101,7 @@ def run_observer(record: Record, observe: Callable[[], None]) -> None:
 
 def run_episodes(options: RunOptions, episode_names: Iterable[str]) -> Record:
     cluster = Cluster(options.previous_program or options.program, options.directory)
+    cluster.needs_domain_labels = options.has_domains and options.previous_program is not None
     testbed = Testbed(cluster, options.seed, options.requests_per_second, options.has_segments)
     targets = [testbed.observe_memberships, CommitObserver(testbed).observe_commits]
     if options.zone_count > 1:

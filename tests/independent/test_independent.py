@@ -21,7 +21,8 @@ from independent.record import (
     CounterSample, Fence, Interval, KeptCopy, Kind, Membership, Migration, Operation, Outcome,
     Record, Rejection, ServicePeriod, VolumeHistory)
 from independent.runner import RunOptions, run_episodes
-from independent.write_log import Update, find_longest_prefix
+from independent.schedule_faults import list_early_deletions
+from independent.write_log import Update, find_longest_prefix, is_consistent_cut
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = REPOSITORY / os.environ.get("BULKHEAD_BUILD_DIRECTORY", "build") / "bin" / "bulkhead"
@@ -123,6 +124,17 @@ def test_promises_hold_through_vhost_user_blk(tmp_path):
     assert check_record(run_episodes(options, ["vhost_user", "vhost_user_migration"])) == {}
 
 
+@pytest.mark.parametrize("episode_name", ["schedule", pytest.param("csi", marks=pytest.mark.skipif(
+    os.geteuid() != 0, reason="mount namespaces need root"))])
+def test_promises_hold_for_scheduled_groups_and_csi_calls(tmp_path_factory, episode_name):
+    directory = tmp_path_factory.mktemp("check")  # Short enough for a socket's path.
+    options = RunOptions(PROGRAM, directory / "cluster", seed=1, zone_count=1,
+                         requests_per_second=60)
+    record = run_episodes(options, [episode_name])
+    assert check_record(record) == {}
+    assert record.outcomes and record.comparisons
+
+
 def test_promises_hold_when_a_nearly_full_zone_loses_a_domain(tmp_path):
     options = RunOptions(PROGRAM, tmp_path / "cluster", seed=1, zone_count=1, server_count=6,
                          requests_per_second=60, has_domains=True)
@@ -157,6 +169,23 @@ def test_plaintext_search_finds_every_cell_in_a_sparse_file(tmp_path):
 def test_prefix_check_accepts_only_the_states_of_a_crash(image_values, expected_length):
     updates = [Update(0, [2, 2]), Update(1, [ZERO_VALUE, ZERO_VALUE]), Update(0, [3])]
     assert find_longest_prefix([1, 1, 1], updates, image_values) == expected_length
+
+
+@pytest.mark.parametrize("image_values, start, end, is_consistent", [
+    ([1, 2], 4.5, 4.6, True), ([1, ZERO_VALUE], 3.5, 9, True), ([3, 2], 0, 5.5, True),
+    ([1, ZERO_VALUE], 4.5, 9, False), ([3, 2], 0, 4.5, False), ([ZERO_VALUE, 2], 0, 9, False),
+    ([3, ZERO_VALUE], 0, 9, False)])
+def test_cut_check_requires_a_prefix_that_ends_during_the_call(
+        image_values, start, end, is_consistent):
+    updates = [Update(block, [value], submitted_at=2 * value - 1, acknowledged_at=2 * value)
+               for value, block in ((1, 0), (2, 1), (3, 0))]
+    assert is_consistent_cut(updates, image_values, start, end) == is_consistent
+
+
+@pytest.mark.parametrize("listings, expected_names", [
+    (["ab", "abc", "bc", "de"], ""), (["ab", "b"], "a"), (["abc", "ac"], "b"), (["ab", ""], "ab")])
+def test_retention_check_requires_enough_newer_snapshots(listings, expected_names):
+    assert list_early_deletions(list(map(list, listings)), keep_count=2) == list(expected_names)
 
 
 def make_write(value, start, end, error=None, attachment=1):

@@ -4,7 +4,7 @@ import contextlib
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from functools import partial
 
@@ -31,9 +31,14 @@ TRANSIENT_ERRORS = ("degraded", "pending", "repeat the revert", "unavailable", "
 
 def try_command(tenant: Tenant, *arguments: str) -> bool:
     """Returns False if the command is refused for lack of space, and so has no effect."""
+    start_time = time.monotonic()
     try:
         repeat_command(tenant.testbed, TRANSIENT_ERRORS, *arguments)
     except CommandError as error:
+        # A loss of etcd forgets the idempotency key of a create that has taken effect.
+        if "already has a snapshot" in str(error) and any(
+                loss_time > start_time for loss_time in tenant.testbed.record.etcd_loss_times):
+            return True
         if not any(text in str(error) for text in SPACE_ERRORS):
             raise
         log_event(str(error))
@@ -109,12 +114,16 @@ class Ballast:
 
 
 @contextlib.contextmanager
-def exhaust_zone(testbed: Testbed, generator: random.Random) -> Iterator[tuple[FullZone, Ballast]]:
+def exhaust_zone(testbed: Testbed, generator: random.Random,
+                 written_share: float = INITIAL_WRITTEN_SHARE,
+                 before_fill: Callable[[], None] = lambda: None
+                 ) -> Iterator[tuple[FullZone, Ballast]]:
     """At the exit, the operator purges the ballast, and every waiting request must complete."""
     configure_recovery(testbed, "--overcommit", str(OVERCOMMIT_RATIO))
-    with fill_zone(testbed, generator, PROVISIONED_SHARE, INITIAL_WRITTEN_SHARE) as zone:
+    with fill_zone(testbed, generator, PROVISIONED_SHARE, written_share) as zone:
         for volume in zone.sparse_volumes:
             testbed.start_client(volume)
+        before_fill()
         is_stopped = threading.Event()
         # The first three are the clone's source, the clone and the segmented volume.
         ballast_tenants = zone.tenants[CHECKED_TENANT_COUNT:]

@@ -23,6 +23,10 @@ FEATURE_LEVEL = 4
 def upgrade_process(name: str, program: Path, testbed: Testbed, generator: random.Random) -> None:
     with interrupt_process(testbed, name, generator.choice(("stop", "stop", "kill"))):
         testbed.cluster.upgraded_programs[name] = program
+        process = testbed.cluster.get_processes()[name]
+        if testbed.cluster.needs_domain_labels and process["role"] == "server":
+            path = Path(process["config_path"])
+            path.write_text(f'domain = "{process["domain"]}"\n{path.read_text()}')
 
 
 def replace_primary(testbed: Testbed, generator: random.Random) -> None:
@@ -49,6 +53,8 @@ def finish_upgrade(program: Path, testbed: Testbed, generator: random.Random) ->
         return bool(summary["feature_level"] == FEATURE_LEVEL)
 
     wait_until(has_raised_feature_level, RECOVERY_TIMEOUT_SECONDS, f"feature level {FEATURE_LEVEL}")
+    cluster.run_dev("up")  # Creates the wrapping key, like `region generate`.
+    cluster.key_file = cluster.directory / "wrapping.key"
 
 
 MIXED_EPISODES: list[tuple[str, Episode]] = [

@@ -3,12 +3,15 @@
 import math
 from dataclasses import dataclass
 
+from independent.record import ZERO_VALUE
+
 
 @dataclass
 class Update:
     first_block: int
     values: list[int]
     acknowledged_at: float = math.inf  # Unix time.
+    submitted_at: float = 0.0
 
 
 def find_longest_prefix(initial_values: list[int], updates: list[Update],
@@ -28,3 +31,13 @@ def find_longest_prefix(initial_values: list[int], updates: list[Update],
         differing_blocks.update(blocks)
         differing_blocks -= matching_blocks
     return prefix_length if differing_blocks else len(updates)
+
+
+def is_consistent_cut(updates: list[Update], image_values: list[int], start: float,
+                      end: float) -> bool:
+    """Whether the image of an initially blank volume is its state between `start` and `end`."""
+    prefix_length = find_longest_prefix(
+        [ZERO_VALUE] * len(image_values),
+        [update for update in updates if update.submitted_at < end], image_values)
+    return prefix_length is not None and prefix_length >= sum(
+        update.acknowledged_at < start for update in updates)

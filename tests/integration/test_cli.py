@@ -144,6 +144,7 @@ def test_token_is_issued_limited_and_revoked(shared_cluster, volume_name, tmp_pa
     assert issued["claims"]["quota"] == {
         "volume_count": 1, "size_bytes": 32 * 2**40, "iops": 0, "bytes_per_second": 0}
     tenant.run("volume", "create", "first", "--zone", "a", "--size", "1M")
+    tenant.run("snapshot", "create-group", "monday", "first")
     assert "quota" in tenant.run_failing("volume", "create", "second", "--zone=a", "--size=1M")
     assert "operator" in tenant.run_failing("recovery", "pause", "--zone", "a")
     shared_cluster.cli.run("token", "revoke", issued["claims"]["id"])
@@ -174,9 +175,30 @@ def test_paused_recovery_is_explained_and_resumes(cluster):
     assert "reads wait too" not in cli.run_text("volume", "explain", "volume")
     cli.run("volume", "detach", "volume", "--force")
     assert "reads wait too" in cli.run_text("volume", "explain", "volume")
-    assert volume["id"] in cli.run_text("recovery", "status", "--zone", "a")
+    recovery = cli.run_text("recovery", "status", "--zone", "a")
+    assert volume["id"] in recovery
+    assert re.search(r"Lacking a replica +1\nWriters waiting for a copy +0\n", recovery)
     cli.run("recovery", "resume", "--zone", "a")
     cluster.wait_for_health("volume", excluded_server=volume["mirror"])
+
+
+def test_forced_removal_explains_why_the_server_stays_listed(cluster):
+    server = cluster.create_volume("volume", MIB)["mirror"]
+    cluster.cli.run("recovery", "pause", "--zone", "a")
+    cluster.kill_processes(server)
+    removal = ("server", "remove", server, "--zone", "a", "--force")
+    output = wait_until(lambda: cluster.cli.try_run(*removal).stdout, "the server is removed", 60)
+    assert "as down until its replicas are replaced" in output
+    assert server in cluster.cli.run_text("server", "list", "--zone", "a")
+
+
+def test_label_error_mentions_removal_only_for_an_existing_label(shared_cluster, volume_name):
+    cli = shared_cluster.cli
+    error = cli.run_failing("schedule", "create", volume_name, "--zone", "a", "--label", "app",
+                            "--every", "1d", "--keep", 1)
+    assert "KEY=VALUE" in error and "remove" not in error
+    cli.run("volume", "create", volume_name, "--zone", "a", "--size", MIB, "--label", "app=db")
+    assert "KEY= to remove it" in cli.run_failing("volume", "label", volume_name, "app")
 
 
 def test_server_is_maintained_drained_and_removed(cluster):

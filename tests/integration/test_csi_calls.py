@@ -17,6 +17,7 @@ from google.protobuf import descriptor_pb2
 from harness import GIB, MIB, Cli, Cluster, connect_nbd, read_range, wait_until, write_range
 from harness.csi_plugin import (ZONE_KEY, CsiError, CsiPlugin, compile_descriptors,
                                 make_capability, write_tenant_config)
+from harness.etcd_loss import accept_rebuild, list_names, lose_etcd, restore_etcd
 from harness.sandbox import Sandbox
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mount namespaces need root")
@@ -236,6 +237,94 @@ def test_snapshots_and_clones_hold_the_files_of_their_source(driver):
         controller.call("DeleteSnapshot", snapshot_id=snapshot["snapshot_id"])
     controller.call("DeleteVolume", volume_id=source_id)
     assert controller.get_code("ControllerGetVolume", volume_id=source_id) == "NOT_FOUND"
+
+
+def test_a_clone_does_not_use_the_snapshot_of_an_abandoned_request(start_cluster, start_driver):
+    driver = start_driver(start_cluster())
+    source_id = driver.create_volume("source")
+    source = {"volume_content_source": {"volume": {"volume_id": source_id}}}
+    placement_names = list_names(driver.cluster, "placement")
+    driver.cluster.kill_processes(*placement_names)
+    assert driver.controller.get_code(
+        "CreateVolume", **make_create_fields("clone", **source)) == "UNAVAILABLE"
+    assert len(driver.controller.call("ListSnapshots")["entries"]) == 1
+    driver.cluster.start_processes(*placement_names)
+    driver.access_directly(source_id, lambda handle: write_range(handle, b"x" * 4096, 0))
+    clone_id = driver.create_volume("clone", **source)
+    assert driver.access_directly(clone_id, lambda handle: read_range(handle, 4096)) == b"x" * 4096
+    assert driver.controller.call("ListSnapshots")["entries"] == []
+
+
+def test_a_repeated_clone_continues_the_fetch_of_its_snapshot(start_cluster, start_driver):
+    driver = start_driver(start_cluster(servers_per_zone=4))
+    group = {"spread_group": "group"}
+    source_id = driver.create_volume("source", parameters=group)
+    driver.access_directly(source_id, lambda handle: write_range(handle, b"x" * MIB, 0))
+    fields = {"parameters": group, "volume_content_source": {"volume": {"volume_id": source_id}}}
+    driver.cluster.set_budget("0")
+    snapshot_ids = set()
+    for _ in range(2):
+        with pytest.raises(CsiError, match="UNAVAILABLE.*being copied to further servers"):
+            driver.controller.call("CreateVolume", **make_create_fields("clone", **fields))
+        snapshot_ids.add(
+            driver.cli.run("snapshot", "list", source_id)["snapshots"][0]["snapshot_id"])
+    assert len(snapshot_ids) == 1
+    driver.cluster.set_budget("20%")
+    clone_id = driver.create_volume("clone", **fields)
+    assert driver.access_directly(clone_id, lambda handle: read_range(handle, MIB)) == b"x" * MIB
+
+
+def test_a_create_can_be_repeated_after_a_loss_of_etcd(start_cluster, start_driver):
+    driver = start_driver(start_cluster())
+    source_id = driver.create_volume("source")
+    source = {"volume_content_source": {"volume": {"volume_id": source_id}}}
+    clone_id = driver.create_volume("clone", **source)
+    lose_etcd(driver.cluster)
+    restore_etcd(driver.cluster, None)
+    accept_rebuild(driver.cluster)
+    assert driver.create_volume("source") == source_id
+    assert driver.create_volume("clone", **source) == clone_id
+    assert driver.controller.get_code(
+        "CreateVolume", **make_create_fields("clone")) == "ALREADY_EXISTS"
+
+
+def test_a_published_raw_device_keeps_its_number(start_cluster, start_driver):
+    """The kernel would give the number to the next volume, which the target would then show."""
+    driver = start_driver(start_cluster())
+    volume_id = driver.create_volume("raw", capability=BLOCK)
+    target = driver.mount_volume(volume_id, BLOCK)
+    fields = driver.attach_volume(volume_id, BLOCK)
+    driver.node.kill_and_start()
+    with pytest.raises(CsiError, match="FAILED_PRECONDITION.*still published"):
+        driver.node.call("NodeUnstageVolume", volume_id=volume_id,
+                         staging_target_path=fields["staging_target_path"])
+    write_durably(target, b"kept")
+
+    driver.cluster.kill_processes("agent-1")
+    driver.cluster.start_processes("agent-1")
+    with pytest.raises(CsiError, match="FAILED_PRECONDITION.*still published"):
+        driver.node.call("NodeStageVolume", **fields)
+    driver.unmount_volume(volume_id)
+    with driver.mount_volume(volume_id, BLOCK).open("rb") as file:
+        assert file.read(4) == b"kept"
+    driver.detach_volume(volume_id)
+
+
+def test_unpublish_flushes_a_raw_device_that_is_still_open(driver):
+    """Only the last close of a device flushes it, and that may follow the disconnection."""
+    volume_id = driver.create_volume("buffered", capability=BLOCK)
+    target = driver.mount_volume(volume_id, BLOCK)
+    number = target.stat().st_rdev
+    name = Path(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}").resolve().name
+    with open(f"/dev/{name}", "rb"):
+        with target.open("r+b") as file:
+            file.write(b"x" * 4096)
+        driver.node.call("NodeUnpublishVolume", volume_id=volume_id,
+                         target_path=driver.make_publish_fields(volume_id)["target_path"])
+        clone_id = driver.create_volume(
+            "flushed", volume_content_source={"volume": {"volume_id": volume_id}})
+    assert driver.access_directly(clone_id, lambda handle: read_range(handle, 4096)) == b"x" * 4096
+    driver.detach_volume(volume_id)
 
 
 def test_publish_needs_a_staged_volume_and_keeps_its_mode(driver):

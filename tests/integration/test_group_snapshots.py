@@ -87,6 +87,18 @@ def test_group_that_spans_hosts_or_migrates_is_refused(start_cluster: Any) -> No
     assert cli.run("snapshot", "list", "one")["snapshots"] == []
 
 
+def test_group_without_a_snapshot_name_is_refused(
+        shared_cluster: Cluster, volume_name: str) -> None:
+    cli = shared_cluster.cli
+    data, wal = (shared_cluster.create_volume(f"{volume_name}-{role}", MIB) for role in "dw")
+    for key in ("name", "id"):
+        error = cli.run_failing("snapshot", "create-group", data[key], wal[key])
+        assert "names a volume that the group would not include" in error
+    assert cli.run("snapshot", "list", wal["id"])["snapshots"] == []
+    group = cli.run("snapshot", "create-group", data["name"], data["id"], wal["name"])
+    assert len(group["members"]) == 2
+
+
 def test_calls_are_idempotent_and_confined_to_their_tenant(
         shared_cluster: Cluster, volume_name: str) -> None:
     operator = Api.load(shared_cluster.config_path)

@@ -240,9 +240,19 @@ def test_image_of_a_nearly_blank_copy_fits_on_a_full_server(start_cluster):
     assert poll_command(handle, start_write(handle, NEW_BLOCK, 0), 30)
 
 
+def test_image_that_fits_only_in_physical_space_overcommits_its_server(start_cluster):
+    data = generate_data(12 * MIB)
+    cluster, mirror, handle = keep_copies_on_all_other_servers(start_cluster, 24 * MIB, data=data)
+    servers = list_kept_copies(cluster)
+    cluster.kill_processes(mirror)
+    assert poll_command(handle, start_write(handle, NEW_BLOCK, 0), 30)
+    assert read_range(handle, MIB, len(OLD_BLOCK) + MIB) == data[MIB:2 * MIB]
+    wait_until(lambda: list_kept_copies(cluster) == servers, "both copies are still kept", 60)
+
+
 def test_kept_copy_without_space_beside_it_is_forecast_and_explained(start_cluster):
     cluster, mirror, handle = keep_copies_on_all_other_servers(
-        start_cluster, 24 * MIB, data=generate_data(12 * MIB))
+        start_cluster, 24 * MIB, data=generate_data(20 * MIB))
 
     def get_forecast():
         """Returns the result only if it covers the volume as a healthy and written one."""

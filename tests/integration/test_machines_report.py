@@ -14,11 +14,13 @@ FAULTS = {"loss": Fault("a", ["lost"], start=10, end=30, lost=(11, 30))}
 
 
 def write_records(directory, acknowledged_at=20, digests=(("kept", "x"), ("new", "x")),
-                  sizes=((240, 60), (260, 60)), wrong_read_count=0, verified_ids=(VOLUME_ID,)):
+                  sizes=((240, 60), (260, 60)), wrong_read_count=0, verified_ids=(VOLUME_ID,),
+                  listing_times=range(31), submitted_at=12):
     """One volume loses a member at 10 s, and is listed with a new one from 20 s on."""
-    for time in range(31):
+    for time in listing_times:
         changes = {0: {VOLUME_ID: ["kept", "lost"]}, 20: {VOLUME_ID: ["kept", "new"]}}.get(time, {})
         append_record(directory, "members", zone="a", time=time, changes=changes)
+    for time in range(31):
         append_record(directory, "health", zone="a", time=time, degraded_count=10 <= time < 20,
                       unavailable_count=0, down_servers=[], provisioned_bytes=200,
                       capacity_bytes=600, server_count=3, server_bandwidth=100)
@@ -33,7 +35,7 @@ def write_records(directory, acknowledged_at=20, digests=(("kept", "x"), ("new",
                       active_count=2, standby_count=0, server_cap=1, slow_servers=["lost"],
                       started_copies=[[VOLUME_ID, "abandoned"]])
     append_record(directory, "traffic", zone="a", sizes=sizes, missed_count=0)
-    waits = [[12, acknowledged_at]]
+    waits = [[submitted_at, acknowledged_at]]
     append_record(directory, "writer", id=VOLUME_ID, writes=waits, weight=1,
                   write_stall={"intervals": waits}, read_stall={"intervals": []})
     append_record(directory, "verify", volume_ids=verified_ids,
@@ -77,6 +79,8 @@ def test_write_p99_counts_each_sample_with_its_weight():
 
 @pytest.mark.parametrize("defect, expected_violation", [
     ({"acknowledged_at": 18.5}, "writes acknowledged with one copy"),
+    ({"listing_times": [0, 20]}, "faults whose check of P3 covered no volume"),
+    ({"submitted_at": 19.5}, "faults whose check of P3 covered no volume"),
     ({"sizes": [(240, 60), (259, 60)]}, "budget exceeded"),
     ({"digests": [("kept", "x"), ("new", "y")]}, "volumes without two identical replicas on disk"),
     ({"digests": []}, "volumes without two identical replicas on disk"),
@@ -88,6 +92,16 @@ def test_report_names_the_violation(tmp_path, defect, expected_violation):
     write_records(tmp_path, **defect)
     violations = create_report(tmp_path, FAULTS)["violations"]
     assert [name for name, count in violations.items() if count] == [expected_violation]
+
+
+@pytest.mark.parametrize("acknowledged_at, violation_count", [(19, 1), (20, 0)])
+def test_cutover_event_checks_a_volume_that_no_listing_saw_with_one_copy(
+        tmp_path, acknowledged_at, violation_count):
+    write_records(tmp_path, acknowledged_at=acknowledged_at, listing_times=[0, 20])
+    for time in (19.5, 25):
+        append_record(tmp_path, "event", time=time, event="copy", volume_id=VOLUME_ID, server="new")
+    assert create_report(tmp_path, FAULTS)["faults"]["loss"]["lone_writes"] == {
+        "checked_volume_count": 1, "violation_count": violation_count}
 
 
 def test_copied_bytes_include_an_outage_of_placement():

@@ -51,6 +51,7 @@ def test_check_stop_refuses_the_last_live_copy_and_a_long_stall(cluster):
     wait_until(lambda: cluster.cli.run(*check)["written_count"] == 1, "the write is reported")
     forecast = api.call("GET", f"/v1/zones/a/servers/{volume['primary']}/stop-forecast")
     assert forecast["may_stop"] and 0 < forecast["expected_stall_seconds"] < 2
+    assert "if the leading controller stops too" in cluster.cli.run_text(*check)
 
     cluster.cli.run("recovery", "set-budget", "--zone", "a", "20%", "--copy-limit", "256KiB/s")
     wait_until(lambda: "longer than 30 s" in cluster.cli.try_run(*check).stderr,

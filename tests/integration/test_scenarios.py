@@ -71,8 +71,7 @@ def test_domain_loss_without_labels_loses_both_replicas(data_directory, tmp_path
     ("server-failure", "acknowledge_without_mirror log_write_under_lease", ["P3"]),
     ("placement-outage", "promote_incomplete_copy forget_placed_pairs",
      ["P1", "create backlog: duplicate creates"]),
-    # Without the second bug, a small write that the mirror never receives is logged nowhere.
-    ("link-cut", "catch_up_without_data log_write_under_lease", ["P1"]),
+    ("link-cut", "catch_up_without_data", ["P1"]),
 ])
 def test_injected_bug_fails_its_check(data_directory, tmp_path, name, bugs, expected_prefixes):
     options = [f"--inject-bug={bug}" for bug in bugs.split()]

@@ -73,7 +73,8 @@ def test_small_volume_gets_a_standby_that_follows_its_writes(start_cluster, role
     data = generate_data(4 * MIB, seed=1)
     write_range(handle, data)
     wait_for_standby_state(cluster, "db", "lagging")
-    assert "Its standby on" in cluster.cli.run_text("volume", "explain", "db")
+    explanation = cluster.cli.run_text("volume", "explain", "db")
+    assert "Its standby on" in explanation and "DEGRADED" not in explanation
     cluster.set_budget("20%")
     wait_for_standby_state(cluster, "db", "current")
     metrics = [read_metrics(cluster, volume[member]) for member in ("primary", "mirror")]

@@ -89,7 +89,7 @@ add_model_controls(witness_timeout BUGS IGNORE_MARK SKIP_SURVEY REUSE_SURVEY REL
 
 add_model_test(images bit_rot holds)
 add_model_controls(images BUGS REUSE_IN_PLACE DELETE_AT_CUTOVER RELEASE_BY_SOURCE FORGET_UNCOMMITTED
-                   SEARCH_ONLY_BY_CHECKSUM NO_IMAGE_BEFORE_MARKER)
+                   SEARCH_ONLY_BY_CHECKSUM NO_IMAGE_BEFORE_MARKER PROMOTION_FORGETS_CUTOVERS)
 
 add_model_test(copy interruptions holds)
 add_model_test(copy lost_write holds HAS_LOST_WRITE=1 MAX_CUTOVER_COUNT=2)
@@ -98,9 +98,18 @@ add_model_controls(copy BUGS IGNORE_DIRTY_CHUNKS FORMER_WATERMARK_IS_LAST WATERM
 add_model_controls(copy MACROS HAS_LOST_WRITE=1 BUGS KEEP_WATERMARK_WITHOUT_PROOF)
 
 add_model_test(stream two_faults holds MAX_FAULT_COUNT=2)
-add_model_controls(stream BUGS PASS_VOUCHES_FOR_QUEUE PASS_HIDES_QUEUED_TRIM OMIT_BEFORE_COMMIT
+add_model_controls(stream BUGS PASS_VOUCHES_FOR_QUEUE PASS_HIDES_QUEUED_TRIM VOUCH_FOR_OMITTED
                    EARLY_PREFIX SEND_BESIDE_PASS SEND_UNCOMMITTED DROP_QUEUE PASS_KEEPS_PREFIX
-                   IGNORE_REVERT SKIP_LOST_BATCH PROMOTE_AS_LISTED REPLAY_OLD_BLOCKS)
+                   IGNORE_REVERT SKIP_LOST_BATCH PROMOTE_AS_LISTED REPLAY_OLD_BLOCKS
+                   IGNORE_PASS_VERSION)
+
+add_model_test(standby deletions holds)
+add_model_test(standby eviction_witness fails WITNESS=1)
+add_model_test(standby promotion_witness fails WITNESS=2)
+add_model_controls(standby BUGS EVICT_BY_REMEMBERED_HEALTH EVICT_ON_ANY_ANSWER RESOLVE_BEFORE_CONFIG
+                   WAITING_PROMOTION_IS_HEALTHY DELETE_PROMOTION_WITHOUT_ROOM DELETE_UNWRITTEN
+                   IGNORE_HEALTH_RANK EVICT_IN_VAIN STANDBY_EVICTS_LAST_COPY EVICT_RESERVING
+                   EVICT_COMPLETE)
 
 add_model_test(rebuild late_servers holds HAS_EARLY_ACCEPT=1)
 add_model_test(rebuild old_disk holds HAS_OLD_DISK=1)

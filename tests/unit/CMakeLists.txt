@@ -36,8 +36,12 @@ add_unit_bug_test(require_full_size server
                   UndersizedMemberTest.BothServeTheOldSizeUntilTheyCanGrow)
 add_unit_bug_test(retain_across_group_changes controller
                   ScheduleTest.KeepsTheLastWholeGroupOnceAVolumeIsDeleted)
+add_unit_bug_test(retain_across_undelete controller
+                  ScheduleTest.KeepsTheLastWholeGroupOnceAVolumeIsUndeleted)
 add_unit_bug_test(retain_damaged_snapshots controller
                   ScheduleTest.KeepsTheLastIntactSnapshotWhileLaterOnesAreDamaged)
+add_unit_bug_test(revert_changing_group controller
+                  SnapshotGroupTest.RevertStartsNowhereWhileTheDeletionOfAPartIsBeingCommitted)
 add_unit_bug_test(skip_startup_check server
                   NodeTest.OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers)
 add_unit_bug_test(standby_keeps_first_config server
@@ -70,8 +74,8 @@ add_unit_bug_test(forget_later_debits replication
 # Retained images must also work before a zone has reached the newest feature level.
 set(image_suites
     ImageBesideMemberTest InterruptedRetentionTest LastResortTargetTest LostBlockCopyTest
-    LostFirstWriteTest LostUncommittedWriteTest TwiceLostBlockTest UncommittedOverwriteTest
-    UnidentifiedBlockTest)
+    LostFirstWriteTest LostUncommittedWriteTest PromotedMarkTest TwiceLostBlockTest
+    UncommittedOverwriteTest UnidentifiedBlockTest)
 list(JOIN image_suites ".*:*" image_filter)
 add_test(NAME server_test_previous_level COMMAND server_test --gtest_filter=*${image_filter}.*)
 set_tests_properties(server_test_previous_level PROPERTIES ENVIRONMENT BULKHEAD_TEST_PREVIOUS_LEVEL=1)

@@ -59,7 +59,7 @@ void LoadDriver::add_mark() {
   if (!options_.writes_at_mark || options_.queue_depth != 0) return;
   for (TenantVolume& volume : volumes_) {
     if (volume.requests_per_second > 0) {
-      submit_request(volume, runtime_.get_time(), /*must_write=*/true);
+      submit_request(volume, runtime_.get_time(), /*is_mark=*/true);
     }
   }
 }
@@ -77,12 +77,13 @@ void LoadDriver::submit_due_arrivals() {
   arrival_timer_.start(next_arrival_ - now, [this] { submit_due_arrivals(); });
 }
 
-void LoadDriver::submit_request(TenantVolume& volume, Time start, bool must_write) {
-  const Workload& workload = options_.workload;
+void LoadDriver::submit_request(TenantVolume& volume, Time start, bool is_mark) {
+  Workload workload = options_.workload;
+  if (is_mark && volume.mark_write_size != 0) workload.request_size = volume.mark_write_size;
   const ByteRange range =
       workload.draw_range(random_, volume.working_set_size, volume.previous_range);
   volume.previous_range = range;
-  const bool is_write = must_write || draw_fraction(random_) < workload.write_fraction;
+  const bool is_write = is_mark || draw_fraction(random_) < workload.write_fraction;
   TenantVolume::Waits& waits = is_write || volume.checker.has_unacknowledged_write(range)
                                    ? volume.write_waits
                                    : volume.read_waits;

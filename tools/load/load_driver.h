@@ -60,7 +60,7 @@ class LoadDriver {
   };
 
   void submit_due_arrivals();
-  void submit_request(TenantVolume& volume, Time start, bool must_write = false);
+  void submit_request(TenantVolume& volume, Time start, bool is_mark = false);
   void submit_write(TenantVolume& volume, ByteRange range, Time start);
   void submit_read(TenantVolume& volume, ByteRange range, TenantVolume::Waits& waits, Time start);
   [[nodiscard]] bool has_room(const TenantVolume::Waits& waits, Time now) const;

@@ -71,6 +71,7 @@ Result<TenantVolume> open_tenant_volume(Worker& worker, const VolumeSpec& spec,
       .requests_per_second = spec.weight * options.requests_per_second,
       .prefill_size = options.is_prefilled ? 0 : prefill_size,
       .sparse_prefill_size = options.is_prefilled ? 0 : clamp_size(spec.sparse_prefill_size),
+      .mark_write_size = clamp_size(spec.mark_write_size),
       .working_set_size = clamp_size(options.working_set_size != 0 ? options.working_set_size
                                                                    : default_working_set_size),
       .checker = {to_integer(compute_sha256(spec.name)), run_id,

@@ -32,6 +32,8 @@ struct TenantVolume {
   std::uint64_t prefill_size = 0;
   // From `prefill_size` up to this offset, the prefill writes one block of each chunk.
   std::uint64_t sparse_prefill_size = 0;
+  // Unless 0, the size of the write that a mark submits.
+  std::uint64_t mark_write_size = 0;
   std::uint64_t working_set_size = 0;
   VolumeChecker checker;
 

@@ -26,6 +26,7 @@ Result<VolumeSpec> parse_volume(const std::string& line, std::vector<std::string
     spec.weight = fields.value("weight", kNoWeight);
     if (fields.contains("prefill_bytes")) spec.prefill_size = fields["prefill_bytes"];
     spec.sparse_prefill_size = fields.value("sparse_prefill_bytes", std::uint64_t{0});
+    spec.mark_write_size = fields.value("mark_write_bytes", std::uint64_t{0});
     group = fields.value("group", "all");
   } catch (const nlohmann::json::exception& error) {
     return absl::InvalidArgumentError(error.what());

@@ -20,6 +20,7 @@ struct VolumeSpec {
   double weight = 0;  // The volume's share of the arrivals; the weights add up to 1 or are all 0.
   std::optional<std::uint64_t> prefill_size;
   std::uint64_t sparse_prefill_size = 0;  // See TenantVolume.
+  std::uint64_t mark_write_size = 0;      // Likewise.
 };
 
 struct VolumeList {

@@ -23,8 +23,14 @@ constexpr auto kPriority = RecordWriter::Priority::kReconfiguration;
 // Not zero, so that the loop sends and receives between steps.
 constexpr Duration kStepDelay = std::chrono::milliseconds(1);
 
-// Keeps the record's idempotency keys, which configs lack.
+// Keeps the record's idempotency keys, which configs lack, unless an earlier rebuild lies between
+// the two versions: it may have dropped the keys' calls. Its gap began at the highest reported
+// version, which may be below the record's.
 void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
+  if (config.version() > record.version() + ZoneRebuilder::kCounterGap / 2) {
+    record.clear_request_fingerprints();
+    record.clear_applied_requests();
+  }
   copy_shared_fields(config, record);
   record.set_primary_node_id(config.primary().node_id());
   record.set_mirror_node_id(config.mirror().node_id());

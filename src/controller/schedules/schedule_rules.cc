@@ -19,13 +19,17 @@ constexpr std::uint64_t kMaxIntervalSeconds = std::uint64_t{366} * 24 * 3600;
 constexpr std::uint64_t kMaxKeepCount = 100;
 
 // A group's mark depends on its volumes, because runs that lack a volume must not displace the last
-// ones that have it. The result is never 0, which marks the tenant's own snapshots.
+// ones that have it. Nor must those after its undelete, in which it lags behind the others. The
+// result is never 0, which marks the tenant's own snapshots.
 std::uint64_t compute_owner_id(const pb::Schedule& schedule, std::uint64_t salt,
                                const std::vector<const pb::VolumeRecord*>& volumes) {
   std::uint64_t id = schedule.schedule_id() ^ salt;
   if (schedule.is_group() && !is_bug_injected("retain_across_group_changes")) {
-    for (const pb::VolumeRecord* volume : volumes)
-      id += compute_fingerprint(std::to_string(volume->volume_id()));
+    for (const pb::VolumeRecord* volume : volumes) {
+      const std::uint64_t undelete_count =
+          is_bug_injected("retain_across_undelete") ? 0 : volume->snapshots().undelete_count();
+      id += compute_fingerprint(fmt::format("{}/{}", volume->volume_id(), undelete_count));
+    }
   }
   return id | 1;
 }

@@ -75,11 +75,13 @@ void record_client_wait(ZoneState& zone, const pb::VolumeRecord& pair,
   const NodeId primary_id(pair.primary_node_id());
   // The primary is the first suspect, and then the mirror.
   pb::Event event = make_replacement_event(zone, pb::Event::WAIT, pair, primary_id, primary_id);
-  if (event.cause() == pb::Event::PLANNED && report.is_primary_unreachable()) {
+  // A report can arrive after a failover. Its unreachable primary is then the current mirror.
+  const NodeId mirror_id(pair.mirror_node_id());
+  if (event.cause() == pb::Event::PLANNED && report.is_primary_unreachable() &&
+      diagnose_member(zone, pair, mirror_id) != pb::Event::MEMBER_DOWN) {
     event.set_cause(pb::Event::CLIENT_CUT_OFF);
   } else if (event.cause() == pb::Event::PLANNED || event.cause() == pb::Event::OUT_OF_SYNC) {
-    event = make_replacement_event(zone, pb::Event::WAIT, pair, primary_id,
-                                   NodeId(pair.mirror_node_id()));
+    event = make_replacement_event(zone, pb::Event::WAIT, pair, primary_id, mirror_id);
     if (event.cause() == pb::Event::PLANNED) {
       const pb::SnapshotUsage usage = zone.snapshot_usages.get_pair_usage(pair);
       event.set_cause(pb::Event::SLOW_MEMBER);

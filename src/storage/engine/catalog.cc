@@ -620,8 +620,11 @@ void Catalog::add_log_damage(const Record& record) {
 void Catalog::set_reservation(PairId id, Reservation& current, const Reservation& next) {
   provisioned_bytes_ += next.get_provisioned_bytes() - current.get_provisioned_bytes();
   head_bytes_ += next.get_committed_bytes() - current.get_committed_bytes();
-  unreserved_ids_.erase(id);
-  if (!next.is_reserved && !next.is_retained) unreserved_ids_.insert(id);
+  if (unreserved_ids_.erase(id) != 0) exempt_bytes_ -= current.get_provisioned_bytes();
+  if (!next.is_reserved && !next.is_retained) {
+    unreserved_ids_.insert(id);
+    exempt_bytes_ += next.get_provisioned_bytes();
+  }
   overcommitted_bytes_ += next.get_overcommitted_bytes() - current.get_overcommitted_bytes();
   replica_entry_bytes_ += Geometry::compute_replica_entry_size(next.size) -
                           Geometry::compute_replica_entry_size(current.size);

@@ -66,10 +66,13 @@ class Catalog {
   [[nodiscard]] std::uint64_t get_provisioned_and_pinned_bytes() const {
     return provisioned_bytes_ + lineages_.get_pinned_bytes() + pin_credit_bytes_;
   }
+  // The provisioned bytes of unreserved replicas other than images. The limit does not count them,
+  // because such a replica is evicted when its physical space is needed.
+  [[nodiscard]] std::uint64_t get_exempt_bytes() const { return exempt_bytes_; }
   [[nodiscard]] std::uint64_t get_unprovisioned_bytes() const {
-    return is_provisioning_limited_
-               ? subtract_saturating(provisioned_capacity_, get_provisioned_and_pinned_bytes())
-               : UINT64_MAX;
+    return is_provisioning_limited_ ? subtract_saturating(provisioned_capacity_ + exempt_bytes_,
+                                                          get_provisioned_and_pinned_bytes())
+                                    : UINT64_MAX;
   }
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     return std::min(get_physical_free_bytes(), get_unprovisioned_bytes());
@@ -125,6 +128,7 @@ class Catalog {
   std::string scrub_state_;
   std::optional<LogDamage> log_damage_;
   std::uint64_t provisioned_bytes_ = 0;
+  std::uint64_t exempt_bytes_ = 0;
   std::uint64_t overcommitted_bytes_ = 0;
   std::uint64_t head_bytes_ = 0;  // The sum of Reservation::get_committed_bytes().
   absl::btree_set<PairId> unreserved_ids_;

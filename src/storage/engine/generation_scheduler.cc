@@ -48,12 +48,22 @@ void GenerationScheduler::reclaim_spare_extents() {
 }
 
 void GenerationScheduler::request_checkpoint() {
-  if (generation_timer_.is_pending()) return;
-  generation_timer_.start(kMaxGenerationAge, [this] { end_old_generation(); });
+  if (is_checkpoint_requested()) return;
+  generation_timer_.start(kMaxGenerationAge, [this] {
+    is_generation_overdue_ = true;
+    end_overdue_generation();
+  });
+}
+
+// Its checkpoint could not start before the earlier ones. If those take longer than
+// kMaxGenerationAge, nearly empty generations would use up the log areas and make writes wait.
+void GenerationScheduler::end_overdue_generation() {
+  if (is_generation_overdue_ && table_.get_sealed_generation_count() == 0) end_old_generation();
 }
 
 void GenerationScheduler::end_generation() {
   generation_timer_.stop();
+  is_generation_overdue_ = false;
   was_generation_light_ = table_.get_open_generation().is_light;
   generation_end_time_ = runtime_.get_time();
   const std::uint64_t batch_number = log_.append_record({.type = RecordType::kEndGeneration});
@@ -61,7 +71,7 @@ void GenerationScheduler::end_generation() {
 }
 
 void GenerationScheduler::end_generation_early() {
-  if (generation_timer_.is_pending() || has_overlay()) end_old_generation();
+  if (is_checkpoint_requested() || has_overlay()) end_old_generation();
 }
 
 void GenerationScheduler::end_old_generation() {
@@ -71,6 +81,11 @@ void GenerationScheduler::end_old_generation() {
   Generation& generation = table_.get_open_generation();
   generation.is_light = generation.stored_block_count < light_block_count;
   end_generation();
+}
+
+void GenerationScheduler::finish_checkpoint() {
+  end_overdue_generation();
+  schedule_drain();
 }
 
 // The checkpoint of a light generation merges part of the overlay, so an idle store ends one

@@ -36,6 +36,11 @@ std::uint64_t PoolMember::get_committed_count() const {
   return state_.catalog.get_committed_bytes() / kChunkSize;
 }
 
+void PoolMember::update_evictable_space() {
+  evictable_ = handlers_.describe_evictable_space();
+  described_exempt_bytes_ = state_.catalog.get_exempt_bytes();
+}
+
 // What the shard has freed since its request, as by an eviction, counts towards it.
 void PoolMember::update_request() {
   const std::uint64_t count = get_committed_count();
@@ -49,7 +54,7 @@ bool PoolMember::request_free_bytes(std::uint64_t byte_count) {
   const std::uint64_t quota = get_committed_count() + round_up(byte_count, kChunkSize) / kChunkSize;
   // Bytes that are free already stay so, because the caller may have promised them to its peer.
   const std::uint64_t earlier_quota = requested_quota_;
-  if (quota > quota_) evictable_ = handlers_.describe_evictable_space();
+  if (quota > quota_) update_evictable_space();
   const auto try_request = [&](std::uint64_t requested_quota) {
     requested_quota_ = requested_quota;
     return quota <= quota_ || update_quota(/*may_shrink=*/false).may_satisfy_request;
@@ -67,7 +72,7 @@ bool PoolMember::request_free_bytes(std::uint64_t byte_count) {
 bool PoolMember::can_provision(std::uint64_t byte_count) {
   publish_provisioned_bytes(/*claimed_bytes=*/0);
   if (byte_count <= state_.catalog.get_unprovisioned_bytes()) return true;
-  evictable_ = handlers_.describe_evictable_space();
+  update_evictable_space();
   return disk_space_.other_reserved_bytes + state_.catalog.get_provisioned_and_pinned_bytes() +
              byte_count <=
          disk_space_.capacity_bytes + evictable_.byte_count;
@@ -76,9 +81,13 @@ bool PoolMember::can_provision(std::uint64_t byte_count) {
 void PoolMember::publish_provisioned_bytes(std::uint64_t claimed_bytes) {
   const std::uint64_t granted_count =
       requested_quota_ <= quota_ ? subtract_saturating(requested_quota_, get_committed_count()) : 0;
+  // A standby that is newer than `evictable_` must not make the disk appear overcommitted.
+  const std::uint64_t evictable_bytes =
+      evictable_.byte_count +
+      subtract_saturating(state_.catalog.get_exempt_bytes(), described_exempt_bytes_);
   const SpacePool::ProvisionedUsage others = pool_->publish_provisioned_usage(
       index_, {.reserved_bytes = subtract_saturating(
-                   state_.catalog.get_provisioned_and_pinned_bytes(), evictable_.byte_count),
+                   state_.catalog.get_provisioned_and_pinned_bytes(), evictable_bytes),
                .claimed_bytes = std::max(claimed_bytes, granted_count * kChunkSize),
                .overcommitted_bytes = state_.catalog.get_overcommitted_bytes()});
   disk_space_.other_overcommitted_bytes = others.overcommitted_bytes;
@@ -139,7 +148,7 @@ void PoolMember::run_step() {
   SpacePool::Advice advice;
   int eviction_count = 0;
   do {
-    evictable_ = handlers_.describe_evictable_space();
+    update_evictable_space();
     advice = update_quota(/*may_shrink=*/state_.table.get_sealed_generation_count() == 0);
   } while (advice.should_evict && eviction_count++ < kMaxEvictionsPerStep &&
            handlers_.evict_replica());

@@ -55,6 +55,7 @@ class PoolMember {
   [[nodiscard]] std::uint64_t get_committed_count() const;
   [[nodiscard]] SpacePool::Usage describe_usage() const;
   SpacePool::Advice update_quota(bool may_shrink);
+  void update_evictable_space();
   void run_step();
 
   Runtime& runtime_;
@@ -74,6 +75,7 @@ class PoolMember {
   std::uint64_t cache_eviction_bytes_ = 0;
   Time cache_eviction_expires_at_;
   EvictableSpace evictable_;
+  std::uint64_t described_exempt_bytes_ = 0;  // Catalog::get_exempt_bytes() as of `evictable_`.
   DiskSpace disk_space_;
   Timer timer_;
 };

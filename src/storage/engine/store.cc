@@ -614,8 +614,10 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   Status try_submit_allocation(Record record, const Reservation& current, const Reservation& next) {
-    const std::uint64_t provisioned_bytes =
-        subtract_saturating(next.get_provisioned_bytes(), current.get_provisioned_bytes());
+    // See Catalog::get_exempt_bytes().
+    const bool ends_exemption = !current.is_reserved && next.is_reserved && !next.is_overcommitted;
+    const std::uint64_t provisioned_bytes = subtract_saturating(
+        next.get_provisioned_bytes(), ends_exemption ? 0 : current.get_provisioned_bytes());
     const std::uint64_t physical_bytes =
         subtract_saturating(next.get_committed_bytes(), current.get_committed_bytes());
     if (pool_member_ && pool_member_->can_provision(provisioned_bytes) &&
@@ -732,7 +734,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     log_.schedule_write();
     try_checkpoint();
     collector_.schedule_step();
-    generations_.schedule_drain();
+    generations_.finish_checkpoint();
   }
 
   void try_checkpoint() {

@@ -14,8 +14,8 @@ class NodeLinkTest : public testing::Test {
   NodeLinkTest() { world_.run_for(10ms); }
 
   std::shared_ptr<NodeLink> open_link(const FakeNode& node) {
-    auto link =
-        std::make_shared<NodeLink>(host_, host_, congested_at_, "a", node.member.address(), "");
+    auto link = std::make_shared<NodeLink>(host_, host_, congested_at_, host_window_, "a",
+                                           node.member.address(), "");
     link->add_waiter();
     return link;
   }
@@ -26,6 +26,7 @@ class NodeLinkTest : public testing::Test {
   FakeNode silent_node_{world_, "silent", content_};
   sim::Process host_{world_, {Role::kAgent, "", "host"}};
   Time congested_at_ = Time::min();
+  HostLinkWindow host_window_;
   std::shared_ptr<NodeLink> busy_link_ = open_link(busy_node_);
   std::shared_ptr<NodeLink> silent_link_ = open_link(silent_node_);
 };

@@ -153,6 +153,26 @@ TEST_F(CloneFinisherTest, CreatedCloneIsKeptIfOldDisksShowItAsUnfinished) {
   EXPECT_EQ(find_clone(), StatusCode::kOk);
 }
 
+TEST_F(CloneFinisherTest, CreatedCloneIsKeptIfTheOnlyMemberThatStoredItsEndHasAnOldDisk) {
+  start_clone(30s);
+  const pb::VolumeConfig unfinished = get_node(NodeId(1)).configs.at(id_);
+  get_report(2, id_).set_origin_cut_id(source_id_ + 1);
+  world_.run_for(1s);
+  get_node(NodeId(2)).process.pause();
+  finish_clone();
+  ASSERT_TRUE(get_node(NodeId(2)).configs.at(id_).is_unfinished_clone());
+  world_.get_fabric().reset_connections("server-2");
+  get_node(NodeId(1)).configs.at(id_) = unfinished;
+  get_node(NodeId(1)).unchecked_volume_ids.insert(id_);
+  for (FakeNode& node : nodes_) node.hints.clear();  // The holder of the hint has lost its disk.
+  roll_back_etcd({{kRebuildKey, ""}});
+  get_node(NodeId(2)).process.resume();
+  world_.run_for(15s);
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  make_replicas_unusable();
+  EXPECT_EQ(find_clone(), StatusCode::kOk);
+}
+
 // A known issue: a rebuild cannot tell this from the case above.
 TEST_F(CloneFinisherTest, FailedCloneIsExpectedToRemainIfAMemberHasRestartedToo) {
   start_clone(1s);

@@ -200,6 +200,28 @@ TEST_F(HintTest, CreateOutlivesEtcdAndTheOnlyMemberThatStoredIt) {
   EXPECT_FALSE(get_node(NodeId(2)).configs.at(id).were_replicas_created());
 }
 
+// Node 2 would otherwise serve zeros for a written volume once node 1 is away.
+TEST_F(HintTest, OutdatedFirstHintDoesNotLetAnOldDiskCreateATrustedReplica) {
+  call_for_volume(kPurge);
+  cut_off_nodes({2});
+  const VolumeId id = create_volume("new");
+  cut_off_nodes({3, 4});
+  resume_nodes({2});
+  world_.run_for(5s);
+  ASSERT_EQ(get_node(NodeId(2)).configs.erase(id), 1);
+  get_node(NodeId(2)).is_restart = true;
+  cut_off_nodes({2});
+  roll_back_etcd({{kRebuildKey, ""}});
+  world_.run_for(3s);
+  resume_nodes({2, 3, 4});
+  world_.run_for(15s);
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  ASSERT_EQ(control_rebuild("ACCEPT", id), StatusCode::kOk);
+  world_.run_for(3s);
+  ASSERT_TRUE(get_node(NodeId(2)).configs.contains(id));
+  EXPECT_TRUE(get_node(NodeId(2)).configs.at(id).were_replicas_created());
+}
+
 // A known issue. With were_replicas_created, the replica that node 2 creates is suspect too.
 TEST_F(HintTest, BlankVolumeIsExpectedToNeedAPromotionIfItsOnlyReplicaIsSuspect) {
   call_for_volume(kPurge);

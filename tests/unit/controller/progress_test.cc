@@ -64,6 +64,20 @@ TEST_F(ProgressTest, CountsWriterWhoseServersAreBothDownUntilTheyRecover) {
   EXPECT_EQ(get_zone_status().stalled_count(), 0);
 }
 
+TEST_F(ProgressTest, WaitReportedAfterAFailoverNamesTheFormerPrimary) {
+  first_.process.pause();
+  wait_until([&] { return get_volume("v").config().primary().server_name() == "server-2"; });
+  report_wait("wait_ms: 3000 has_waiting_writer: true is_primary_unreachable: true");
+  world_.run_for(3s);
+  const auto reply = call("volume {name: 'v'} list_events {page_size: 1}");
+  ASSERT_EQ(reply.status(), Status());
+  ASSERT_EQ(reply->event_page().entries_size(), 1);
+  const pb::EventPage::Entry& entry = reply->event_page().entries(0);
+  EXPECT_EQ(entry.event().kind(), pb::Event::WAIT);
+  EXPECT_EQ(entry.event().cause(), pb::Event::MEMBER_DOWN);
+  EXPECT_EQ(entry.other_server_name(), "server-1");
+}
+
 TEST_F(ProgressTest, StallOfClientThatHasGoneExpires) {
   report_wait("wait_ms: 3000");
   world_.run_for(31s);

@@ -246,6 +246,38 @@ TEST_F(RebuildTest, PassesTheCountersOfAnEarlierRebuildThatNoReportShows) {
   EXPECT_GT(second.epoch(), first.epoch());
 }
 
+TEST_F(RebuildTest, RepeatsCallsThatARebuildAfterTheBackupHasDropped) {
+  const VolumeId id = create_volume("v");
+  world_.run_for(1s);
+  const pb::VolumeConfig old_config = get_node(NodeId(1)).configs.at(id);
+  const std::string rename = fmt::format(
+      "idempotency_key: 'rename' volume {{volume_id: {}}} update_volume {{name: 'w'}}", id);
+  const std::string attach = fmt::format(
+      "idempotency_key: 'attach' volume {{volume_id: {}}} attach_volume {{host: 'h'}}", id);
+  call_for_volume(rename);
+  call_for_volume(attach);
+  world_.run_for(1s);
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  // As if both calls had committed and timed out, before any node stored them.
+  for (const NodeId node_id : {NodeId(1), NodeId(2)}) get_node(node_id).configs[id] = old_config;
+  accept_rebuild_without({});
+  accept_rebuild_without({}, backup);
+  ASSERT_FALSE(get_volume("v").is_attached());
+
+  EXPECT_EQ(call_for_volume(rename).name(), "w");
+  EXPECT_TRUE(call_for_volume(attach).is_attached());
+}
+
+TEST_F(RebuildTest, KeepsTheIdempotencyKeysOfABackupThatNoRebuildHasFollowed) {
+  create_volume("v");
+  const std::string attach = "idempotency_key: 'k' volume {name: 'v'} attach_volume {host: 'h'}";
+  call_for_volume(attach);
+  const std::vector<Etcd::Entry> backup = read_all_keys();
+  call_for_volume("volume {name: 'v'} detach_volume {is_forced: true}");
+  accept_rebuild_without({}, backup);
+  EXPECT_EQ(get_code(attach), StatusCode::kAborted);
+}
+
 TEST_F(RebuildTest, RedoesACutoverOfASealedSourceOfWhichOnlyTheRemovedMemberHeard) {
   const VolumeId id = create_volume("v");
   const VolumeId unsealed_id = create_volume("unsealed");

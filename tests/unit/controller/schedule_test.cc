@@ -150,6 +150,20 @@ TEST_F(ScheduleTest, KeepsTheLastWholeGroupOnceAVolumeIsDeleted) {
   EXPECT_THAT(list_names(id_), testing::AllOf(Contains(name), SizeIs(2)));
 }
 
+TEST_F(ScheduleTest, KeepsTheLastWholeGroupOnceAVolumeIsUndeleted) {
+  const VolumeId other_id = create_labeled_volume("other");
+  create_schedule("keep_count: 1 is_group: true");
+  run_for(130s);
+  const std::string name = list_names(other_id).at(0);
+  ASSERT_EQ(get_code("volume {name: 'other'} delete_volume {is_restorable: true}"),
+            StatusCode::kOk);
+  run_for(130s);
+  ASSERT_EQ(get_code("volume {name: 'other'} undelete_volume {}"), StatusCode::kOk);
+  run_for(180s);
+  EXPECT_THAT(list_names(other_id), testing::AllOf(Contains(name), SizeIs(2)));
+  EXPECT_THAT(list_names(id_), testing::AllOf(Contains(name), SizeIs(3)));
+}
+
 TEST_F(ScheduleTest, IsLateWhileAVolumeIsDegradedAndLeavesNoPendingSnapshot) {
   create_schedule("keep_count: 1");
   run_for(5s);

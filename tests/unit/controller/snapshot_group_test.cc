@@ -221,5 +221,24 @@ TEST_F(SnapshotGroupTest, RefusedCreateChangesNoVolume) {
   EXPECT_EQ(get_record(first_id_).version(), version);
 }
 
+TEST_F(SnapshotGroupTest, RevertStartsNowhereWhileTheDeletionOfAPartIsBeingCommitted) {
+  const PendingReply creation = start_create();
+  const std::array ids{get_pending_id(first_id_), get_pending_id(second_id_)};
+  cut_volumes(0, 0);
+  cut_volume(first_id_, 0, ids[0]);
+  cut_volume(second_id_, 0, ids[1]);
+  deliver_reports();
+  store_labels();
+  const pb::SnapshotGroup group =
+      wait_for_reply(creation).value().snapshot_group_page().groups().at(0);
+  etcd_.get_options().latency = {30ms, 30ms};
+  start_call("volume {name: 'b'} change_snapshot {action: DELETE name: 's'}");
+  world_.run_for(20ms);
+  const PendingReply reply = start_call(format_call("REVERT", group));
+  world_.run_for(1s);
+  EXPECT_EQ(find_operation(get_record(first_id_), pb::VolumeOperation::kRevert), nullptr);
+  EXPECT_THAT(wait_for_reply(reply).status().message(), HasSubstr("only 1 of the group's 2"));
+}
+
 }  // namespace
 }  // namespace bulkhead

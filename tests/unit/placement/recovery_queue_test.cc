@@ -77,6 +77,19 @@ TEST_F(RecoveryQueueTest, PromotionThatSeemsToLackNothingDoesNotPreemptAStartedO
   EXPECT_THAT(get_order(), ElementsAre(3, 2));
 }
 
+// A whole copy that waits for its target makes the planner skip the later tasks of its source.
+TEST_F(RecoveryQueueTest, LastPromotionOfALongQueuePrecedesAWholeCopyOfItsSize) {
+  constexpr PairId kWholeCopyId(1);
+  constexpr std::uint64_t kStoredBytes = 45 * kMiB;
+  for (PairId id = kWholeCopyId; id <= PairId(9000); ++id) {
+    Task& task = add_task(id, kStoredBytes, Priority::kWriter);
+    task.survivors.emplace_back();
+    if (id != kWholeCopyId) task.missing_bytes = 0;
+    queue_.make_ready(task, Priority::kWriter);
+  }
+  EXPECT_EQ(get_order().back(), kWholeCopyId);
+}
+
 TEST_F(RecoveryQueueTest, TenantWithManySmallVolumesDoesNotStarveAnother) {
   constexpr PairId kOtherTenantsVolume(5000);
   for (PairId id = PairId(1); id < kOtherTenantsVolume; ++id) add_task(id, kGiB);

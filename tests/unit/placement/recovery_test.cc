@@ -423,5 +423,29 @@ TEST_F(RecoveryTest, TargetThatReturnsWithMostOfTheVolumeFinishesTheCopy) {
   EXPECT_LT(get_copied_bytes(), 42 * kGiB);
 }
 
+// Without a grant a copy sends no report, so no later event would correct its rank.
+TEST_F(RecoveryTest, CopyThatChangesItsTargetRanksByItsNewRemainingBytes) {
+  options_.settings.is_standby_enabled = false;
+  options_.server_count = 4;
+  auto& zone = create_zone();
+  const PairId id = create_volumes(1, 32 * kGiB, 10);
+  const std::size_t source = get_primary(id);
+  zone.set_server_up(get_mirror(id), false);
+  ASSERT_TRUE(zone.run_until([&] { return get_copied_bytes() > 28 * kGiB; }, seconds(600)));
+  const std::size_t target = zone.get_servers()[source].copies.at(id).target;
+  zone.set_server_up(target, false);
+  zone.run_for(seconds(3));
+  const Task& task = *zone.get_scheduler().get_queue().find_task(id);
+  const double whole_copy_rank = task.links.rank.value();
+  zone.set_server_up(target, true);
+  const Time deadline = zone.get_time() + seconds(10);
+  while (!task.is_assigned_to(zone.get_servers()[source].index, zone.get_servers()[target].index)) {
+    ASSERT_LT(zone.get_time(), deadline);
+    zone.run_for(std::chrono::microseconds(100));
+  }
+  // A rank is the binary logarithm of the remaining bytes.
+  EXPECT_LT(task.links.rank.value(), whole_copy_rank - 1);
+}
+
 }  // namespace
 }  // namespace bulkhead::placement

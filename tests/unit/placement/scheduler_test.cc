@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "placement/stall_forecast.h"
@@ -123,17 +122,73 @@ TEST_F(UnloadingTest, MoveEntersThePeersDomainOnlyIfTheDiskIsAboutToFillUp) {
   EXPECT_EQ(count_assigned_moves(), 2);
 }
 
-// A known issue: journal/blocked-fetch-is-not-moved.md.
-TEST_F(UnloadingTest, MemberThatCannotFetchASnapshotMovesToAServerWithRoomForIt) {
-  reports_[1].set_provisioned_bytes(kTiB);
-  reports_[1].set_is_snapshot_space_low(true);
-  for (pb::ReplicaReport& replica : *reports_[1].mutable_inventory()->mutable_replicas())
-    replica.clear_pinned_bytes();
-  reports_[2].set_provisioned_bytes(kTiB - 50 * kGiB);
+TEST_F(UnloadingTest, MoveExceedsItsTargetsLimitOnlyOffAFullDiskAndLeavesASafeRoom) {
+  for (const NodeIndex index : {0, 1}) {
+    for (pb::ReplicaReport& replica : *reports_[index].mutable_inventory()->mutable_replicas()) {
+      replica.set_stored_bytes(4 * kGiB);
+      replica.clear_pinned_bytes();
+    }
+  }
+  reports_[2].set_provisioned_bytes(kTiB + kGiB);
+  reports_[1].set_thin_room_bytes(kTiB / 100 * 6);
   run_for(seconds(5));
-  const int move_count = count_assigned_moves();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_count, 1), "move_count");
-  reports_[2].set_provisioned_bytes(kTiB - 70 * kGiB);
+  EXPECT_EQ(count_assigned_moves(), 0);
+  reports_[1].set_thin_room_bytes(kTiB / 100 * 4);
+  reports_[2].set_thin_room_bytes(kTiB / 10 + 3 * kGiB);
+  run_for(seconds(5));
+  EXPECT_EQ(count_assigned_moves(), 0);
+  reports_[2].set_thin_room_bytes(kTiB / 10 + 5 * kGiB);
+  run_for(seconds(5));
+  EXPECT_EQ(count_assigned_moves(), 1);
+  const pb::Grants grants = scheduler_.issue_grants(0, 1, now_);
+  ASSERT_EQ(grants.copies_size(), 1);
+  EXPECT_TRUE(grants.copies(0).may_overcommit());
+}
+
+// Node 1 has deleted its partial snapshots, and so pins nothing.
+class BlockedFetchTest : public UnloadingTest {
+ protected:
+  void SetUp() override {
+    UnloadingTest::SetUp();
+    reports_[1].set_provisioned_bytes(kTiB);
+    reports_[1].set_is_snapshot_space_low(true);
+    for (pb::ReplicaReport& replica : *reports_[1].mutable_inventory()->mutable_replicas())
+      replica.clear_pinned_bytes();
+  }
+
+  int count_moves_with_free_bytes(std::uint64_t free_bytes) {
+    reports_[2].set_provisioned_bytes(kTiB - free_bytes);
+    run_for(seconds(5));
+    return count_assigned_moves();
+  }
+};
+
+TEST_F(BlockedFetchTest, MemberThatCannotFetchASnapshotMovesToAServerWithRoomForIt) {
+  reports_[1].add_blocked_fetch_ids(9);
+  // The move would leave less than the 2% below which the target's writes wait.
+  EXPECT_EQ(count_moves_with_free_bytes(36 * kGiB), 0);
+  EXPECT_EQ(count_moves_with_free_bytes(37 * kGiB), 1);
+  EXPECT_NE(scheduler_.get_queue().find_task(PairId(9)), nullptr);
+}
+
+TEST_F(BlockedFetchTest, OtherMemberMovesOnlyToAServerThatDoesNotBecomeLow) {
+  EXPECT_EQ(count_moves_with_free_bytes(50 * kGiB), 0);
+  EXPECT_EQ(count_moves_with_free_bytes(70 * kGiB), 1);
+}
+
+TEST_F(UnloadingTest, MoveLeavesTheSpaceThatARefusedRevertNeeds) {
+  reports_[2].set_provisioned_bytes(kTiB - 20 * kGiB);
+  reports_[2].set_awaited_revert_bytes(5 * kGiB);
+  run_for(seconds(5));
+  EXPECT_EQ(count_assigned_moves(), 0);
+  reports_[2].set_awaited_revert_bytes(4 * kGiB);
+  run_for(seconds(15));
+  EXPECT_EQ(count_assigned_moves(), 1);
+}
+
+TEST_F(UnloadingTest, MoveIgnoresARevertThatDoesNotFitAnyway) {
+  reports_[2].set_provisioned_bytes(kTiB - 20 * kGiB);
+  reports_[2].set_awaited_revert_bytes(21 * kGiB);
   run_for(seconds(5));
   EXPECT_EQ(count_assigned_moves(), 1);
 }
@@ -189,6 +244,29 @@ TEST_F(SchedulerTest, FullTargetThatKeepsBlocksGivesTheReasonKeptCopy) {
   const pb::RecoveryStatus status = StatusReporter(scheduler_).get_status(request, now_);
   ASSERT_EQ(status.entries_size(), 1);
   EXPECT_EQ(status.entries(0).reason(), "kept_copy");
+}
+
+TEST_F(SchedulerTest, FullyProvisionedHolderOfLaterWritesIsATargetOnlyForAWaitingWriter) {
+  pb::KeptCopyReport& kept_copy = *reports_[2].mutable_inventory()->add_kept_copies();
+  kept_copy.set_volume_id(kVolumeId);
+  kept_copy.set_size_bytes(kGiB);
+  kept_copy.set_stored_bytes(kGiB);
+  kept_copy.set_content(pb::KeptCopyReport::WRITES);
+  reports_[2].set_provisioned_bytes(kTiB);
+  reports_[2].set_thin_room_bytes(2 * kGiB);
+  stop_node(1);
+  pb::ReplicaReport& replica = degrade_volume(/*has_waiting_writer=*/false);
+  run_for(seconds(10));
+  ASSERT_EQ(get_granted_rate(), 0);
+  replica.set_has_waiting_writer(true);
+  reports_[2].set_thin_room_bytes(kGiB / 2);
+  run_for(seconds(5));
+  ASSERT_EQ(get_granted_rate(), 0);
+  reports_[2].set_thin_room_bytes(2 * kGiB);
+  run_for(seconds(5));
+  const pb::Grants grants = scheduler_.issue_grants(0, 1, now_);
+  ASSERT_EQ(grants.copies_size(), 1);
+  EXPECT_TRUE(grants.copies(0).may_overcommit());
 }
 
 TEST_F(SchedulerTest, StandbysDoNotUseWhatAnotherShardsMembersHaveReserved) {

@@ -229,16 +229,65 @@ TEST_F(StreamingStandbyTest, DrainLeavesTheStreamsPartOfEachLink) {
   expect_current_standbys_beside_moves();
 }
 
+class StandbyHolderTest : public StreamingStandbyTest {
+ protected:
+  static constexpr std::uint64_t kVolumeCount = 120;
+
+  void SetUp() override {
+    options_.domain_count = 3;
+    options_.server_capacity = kTiB;
+    create_zone();
+    create_half_written_volumes(kVolumeCount, 8 * kGiB);
+    ASSERT_EQ(get_status().current_standby_count(), kVolumeCount);
+  }
+  [[nodiscard]] const FluidZone::Server& get_holder() const { return zone_->get_servers()[0]; }
+};
+
+TEST_F(StandbyHolderTest, TransientVerdictRebuildsNoStandby) {
+  const std::size_t copy_count = get_holder().pair_ids.size() + get_holder().candidates.size();
+  zone_->set_server_slow(0, true);
+  ASSERT_TRUE(zone_->run_until([&] { return get_holder().pair_ids.empty(); }, seconds(10)));
+  zone_->set_server_slow(0, false);
+  zone_->run_for(seconds(15));
+  EXPECT_EQ(get_status().current_standby_count(), kVolumeCount);
+  zone_->run_for(seconds(30));
+  EXPECT_EQ(get_holder().candidates.size(), copy_count);
+}
+
+TEST_F(StandbyHolderTest, FormerMemberThatReturnsReplacesAStandbyThatHasJustBegun) {
+  const std::size_t member_count = get_holder().pair_ids.size();
+  const std::size_t standby_count = get_holder().candidates.size();
+  zone_->set_server_up(0, false);
+  zone_->run_for(seconds(3));
+  ASSERT_THAT(get_holder().pair_ids, testing::IsEmpty());
+  zone_->set_server_up(0, true);
+  zone_->run_for(seconds(10));
+  EXPECT_EQ(get_holder().candidates.size(), member_count + standby_count);
+  EXPECT_EQ(get_status().current_standby_count(), kVolumeCount);
+}
+
+TEST_F(StandbyHolderTest, ServerThatCannotFollowTheWritesLosesItsStandbys) {
+  zone_->set_hardware_rate(0, 32 * kKiB);
+  zone_->set_server_slow(0, true);
+  zone_->run_for(seconds(29));
+  EXPECT_THAT(get_holder().candidates, testing::IsEmpty());
+}
+
 // The other servers have room for fewer volumes than the slow one holds.
-TEST_F(StreamingStandbyTest, EvacuationDoesNotProvisionWhatTheStandbysNeed) {
+TEST_F(StreamingStandbyTest, EvacuationThatFillsTheOtherServersKeepsTheStandbys) {
   options_.server_capacity = 32 * kGiB;
   auto& zone = create_zone();
   create_half_written_volumes(178, kGiB);
   ASSERT_EQ(get_status().current_standby_count(), 178);
   zone.set_server_slow(0, true);
   zone.run_for(seconds(20));
-  EXPECT_LT(zone.get_servers()[0].pair_ids.size(), 20);
-  for (const FluidZone::Server& server : zone.get_servers()) EXPECT_LT(server.pair_ids.size(), 32);
+  // The other 11 servers hold 352 of the 356 members.
+  EXPECT_EQ(zone.get_servers()[0].pair_ids.size(), 4);
+  EXPECT_EQ(get_status().active_count(), 0);
+  // Only the four pairs whose moves have no target may lack a standby.
+  EXPECT_GE(get_status().current_standby_count(), 178 - 4);
+  for (const FluidZone::Server& server : zone.get_servers())
+    EXPECT_GE(server.candidates.size(), 10);
 }
 
 // The budget holds about 60 grants of the 2 MiB/s that a lone promotion asks for.

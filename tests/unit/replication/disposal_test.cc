@@ -32,6 +32,33 @@ DisposalFacts make_facts(const PairHistory& members_history) {
           .mirror = report};
 }
 
+TEST(AncestryTest, OnlyAReplicaThatACutoverRemovedSuppliesBlocksAfterAPromotion) {
+  const PairHistory second_pair = add_cutover({}, 2, 10, true);
+  const PairHistory promoted =
+      PairHistory::create_promoted(7, NodeId(1), Sequence(20), second_pair);
+  const auto descent = promoted.find_block_descent(PairHistory());
+  ASSERT_TRUE(descent);
+  EXPECT_EQ(descent->shared_sequence, Sequence(10));
+  EXPECT_EQ(decide_disposal(make_facts(promoted)), Disposal::kKeepOtherHistory);
+  EXPECT_FALSE(promoted.find_block_descent(second_pair));
+  EXPECT_FALSE(promoted.find_block_descent(add_cutover(second_pair, 4, 15, true)));
+  EXPECT_FALSE(promoted.find_block_descent(
+      PairHistory::create_promoted(5, NodeId(2), Sequence(10), second_pair)));
+}
+
+TEST(AncestryTest, CountsAgainstTheLimitOfCutovers) {
+  PairHistory history =
+      PairHistory::create_promoted(7, NodeId(1), Sequence(20), add_cutover({}, 2, 10, true));
+  for (int count = 2; count < 2 * PairHistory::kMaxCutoverCount; ++count) {
+    const pb::CutoverList& list = history.get_list();
+    EXPECT_EQ(list.cutovers_size() + list.ancestry().cutovers_size(),
+              std::min(count, PairHistory::kMaxCutoverCount));
+    EXPECT_EQ(history.find_block_descent(PairHistory()).has_value(),
+              count <= PairHistory::kMaxCutoverCount);
+    history = add_cutover(history, 10 + count, 20, true);
+  }
+}
+
 TEST(DisposalTest, UnusedCopyIsKeptWhileAMemberLacksBlocks) {
   DisposalFacts facts = make_facts(PairHistory());
   facts.is_unused_copy = true;

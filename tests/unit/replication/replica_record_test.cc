@@ -24,6 +24,7 @@ constexpr int kMaxAddressSize = sizeof("[]:65535") - 1 + 253;
 // The most bytes of a string, or elements of a list, that the program admits.
 int get_field_limit(const FieldDescriptor& field) {
   static const std::map<std::string, int> kLimits = {
+      {"Ancestry.cutovers", 0},  // They count against the limit of CutoverList.cutovers.
       {"Attachment.agent_id", kMaxAgentIdSize},
       {"Attachment.Peer.agent_id", kMaxAgentIdSize},
       {"Attachment.Peer.host", kMaxLabelSize},
@@ -62,6 +63,8 @@ void fill_message(Message& message, int list_index = -1);
 
 void fill_field(Message& message, const FieldDescriptor& field) {
   const auto& reflection = *message.GetReflection();
+  // A promotion has no writer_number, which is longer.
+  if (field.full_name() == "bulkhead.pb.Cutover.is_promotion") return;
   if (field.is_repeated()) {
     for (int index = 0; index < get_field_limit(field); ++index) {
       if (field.cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {

@@ -154,27 +154,47 @@ TEST_F(DeltaCopyTest, CacheYieldsItsSpaceToAMember) {
   EXPECT_EQ(get_store(1).list_replicas(), std::vector{PairId(other.volume_id())});
 }
 
-TEST_F(DeltaCopyTest, CacheOfAnUnavailableVolumeIsEvictedLast) {
-  replace_peer(0, 2);
-  ASSERT_TRUE(find_replica(1)->is_cached());
-  pb::ControllerToNode message;
-  *message.mutable_update()->add_configs() = config;
-  message.mutable_update()->add_unavailable_volume_ids(kVolumeId);
-  servers[1].controller_connection->send(message);
-  world.run_for(10ms);
+// Node 1 has the cache of an unavailable volume.
+class EvictionOrderTest : public DeltaCopyTest {
+ protected:
+  void SetUp() override {
+    replace_peer(0, 2);
+    ASSERT_TRUE(find_replica(1)->is_cached());
+    pb::ControllerToNode message;
+    *message.mutable_update()->add_configs() = config;
+    message.mutable_update()->add_unavailable_volume_ids(kVolumeId);
+    servers[1].controller_connection->send(message);
+    world.run_for(10ms);
+  }
+  ReplicaTable& get_replicas() { return servers[1].shard->get_node()->get_replicas(); }
+  void create_other_standby() {
+    pb::BeginCopy standby;
+    standby.set_is_standby(true);
+    *standby.mutable_config() = config;
+    standby.mutable_config()->set_volume_id(kVolumeId + 1);
+    ASSERT_TRUE(get_replicas().prepare_candidate(NodeId(config.primary().node_id()), standby).ok());
+  }
+};
 
-  ReplicaTable& replicas = servers[1].shard->get_node()->get_replicas();
-  pb::BeginCopy standby;
-  standby.set_is_standby(true);
-  *standby.mutable_config() = config;
-  standby.mutable_config()->set_volume_id(kVolumeId + 1);
-  ASSERT_TRUE(replicas.prepare_candidate(NodeId(config.primary().node_id()), standby).ok());
+// Only the eviction of a reserved copy frees provisioned space.
+TEST_F(EvictionOrderTest, CacheOfAnUnavailableVolumeIsEvictedLastAtRatio1) {
+  ASSERT_NO_FATAL_FAILURE(create_other_standby());
+  ASSERT_TRUE(get_store(1).set_replica_reserved(kVolumeId, true).ok());
+  ASSERT_TRUE(get_store(1).set_replica_reserved(PairId(kVolumeId + 1), true).ok());
   pb::VolumeConfig other = config;
   other.set_volume_id(kVolumeId + 2);
   other.set_size_bytes(get_store(1).get_capacity() - kVolumeSize);
   *other.mutable_mirror() = servers[1].member;
-  replicas.apply_config(other, ReplicaTable::ConfigSource::kController);
+  get_replicas().apply_config(other, ReplicaTable::ConfigSource::kController);
   EXPECT_EQ(get_store(1).list_replicas(), (std::vector{kVolumeId, PairId(other.volume_id())}));
+}
+
+// Without the provisioned limit, the eviction of either copy makes room.
+TEST_F(EvictionOrderTest, CacheOfAnUnavailableVolumeIsEvictedLastAtRatio2) {
+  ASSERT_NO_FATAL_FAILURE(create_other_standby());
+  get_replicas().get_space().set_overcommit_ratio(2);
+  ASSERT_TRUE(get_replicas().get_space().make_room(get_store(1).get_free_bytes() + kChunkSize));
+  EXPECT_EQ(get_store(1).list_replicas(), std::vector{kVolumeId});
 }
 
 TEST_F(DeltaCopyTest, CacheIsDeletedWithItsVolume) {

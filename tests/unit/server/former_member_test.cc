@@ -28,13 +28,6 @@ class FormerMemberTest : public testing::Test, public ScriptedZone {
     world.run_for(1s);
     ASSERT_TRUE(find_replica(source)->is_paired());
   }
-  void promote_copy(std::size_t index, std::size_t old_member) {
-    config.set_history_id(config.epoch() + 1);
-    config.set_forced_detach_number(config.attachment_number() + 1);
-    config.set_attachment_number(config.attachment_number() + 2);
-    commit_epoch(index, old_member, {index});
-    world.run_for(1s);
-  }
   // Both members die with the acknowledged write 'b', and node 0 returns without it. Node 1 is
   // removed, and has stored that the write is committed only if `delay` is long enough.
   void lose_write_on_primary(Duration delay) {

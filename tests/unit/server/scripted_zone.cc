@@ -171,6 +171,14 @@ bool ScriptedZone::is_released(std::size_t index) {
   return replica != nullptr ? replica->is_cached() : servers.at(index).shard->get_node() != nullptr;
 }
 
+void ScriptedZone::promote_copy(std::size_t index, std::size_t old_member) {
+  config.set_history_id(config.epoch() + 1);
+  config.set_forced_detach_number(config.attachment_number() + 1);
+  config.set_attachment_number(config.attachment_number() + 2);
+  commit_epoch(index, old_member, {index});
+  world.run_for(std::chrono::seconds(1));
+}
+
 void ScriptedZone::commit_epoch(std::size_t primary, std::size_t mirror,
                                 std::initializer_list<std::size_t> recipients) {
   config.set_epoch(config.epoch() + 1);

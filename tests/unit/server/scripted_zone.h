@@ -75,6 +75,8 @@ class ScriptedZone {
   // Commits the next epoch, and tells the nodes in `recipients`.
   void commit_epoch(std::size_t primary, std::size_t mirror,
                     std::initializer_list<std::size_t> recipients);
+  // Promotes the copy of the running node `index`, with `old_member` as its peer.
+  void promote_copy(std::size_t index, std::size_t old_member);
   void publish_config(std::initializer_list<std::size_t> recipients);
   void force_new_attachment(std::initializer_list<std::size_t> recipients);
   void set_feature_level(FeatureLevel level);

@@ -1,206 +1,9 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "protocol/data.pb.h"
-#include "server/kept_copy_reporter.h"
-#include "tests/unit/server/scripted_zone.h"
+#include "tests/unit/server/server_snapshot_fixture.h"
 
 namespace bulkhead {
 namespace {
-
-using namespace std::chrono_literals;
-
-class ServerSnapshotTest : public testing::Test, public ScriptedZone {
- protected:
-  static constexpr ByteRange kFirst{0, kBlockSize};
-  static constexpr ByteRange kSecond{kMiB, kBlockSize};
-
-  explicit ServerSnapshotTest(FeatureLevel level = kNewestFeatureLevel)
-      : ScriptedZone({.feature_level = level}) {
-    plan.set_volume_id(kVolumeId);
-    set_snapshot_rate(kGiB);
-  }
-
-  void set_snapshot_rate(std::uint64_t rate) {
-    for (Server& server : servers) server.grants.set_granted_snapshot_rate(rate);
-  }
-  Store& get_store(std::size_t index) { return *servers.at(index).shard->get_store(); }
-  pb::SnapshotReport& get_report(std::size_t index) {
-    return servers.at(index).snapshot_reports[kVolumeId];
-  }
-  // 0 unless the node reports the snapshot whole and undamaged.
-  std::uint64_t find_cut_id(std::size_t index, std::uint64_t id) {
-    for (const pb::HeldSnapshot& held : get_report(index).snapshots()) {
-      if (held.snapshot_id() == id && !held.is_partial() && !held.is_damaged())
-        return held.cut_id();
-    }
-    return 0;
-  }
-  void send_update(std::size_t index, const pb::ConfigUpdate& update) {
-    pb::ControllerToNode message;
-    *message.mutable_update() = update;
-    servers.at(index).controller_connection->send(message);
-  }
-  void publish_plan() {
-    pb::ConfigUpdate update;
-    *update.add_snapshot_plans() = plan;
-    for (std::size_t index = 0; index < servers.size(); ++index) send_update(index, update);
-    world.run_for(20ms);
-  }
-  void request_snapshot(std::uint64_t id) {
-    config.clear_operations();
-    config.add_operations()->mutable_snapshot()->set_snapshot_id(id);
-    publish_config({0, 1});
-  }
-  void commit_snapshot(std::uint64_t id) {
-    ASSERT_TRUE(world.run_until(
-        [&] { return find_cut_id(0, id) != 0 && find_cut_id(0, id) == find_cut_id(1, id); }, 10s));
-    config.clear_operations();
-    publish_config({0, 1});
-    pb::SnapshotPlan::Entry& entry = *plan.add_snapshots();
-    entry.set_snapshot_id(id);
-    entry.set_cut_id(find_cut_id(0, id));
-    entry.mutable_label()->set_secret("reader");
-    publish_plan();
-  }
-  void create_snapshot(std::uint64_t id) {
-    request_snapshot(id);
-    commit_snapshot(id);
-  }
-  void delete_snapshots() {
-    for (const auto& entry : plan.snapshots()) plan.add_deleted_snapshot_ids(entry.snapshot_id());
-    plan.clear_snapshots();
-    publish_plan();
-  }
-  // Snapshot 1 has 'a' and zeros, and the head 'b' and 'c'.
-  void diverge_from_snapshot() {
-    ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
-    create_snapshot(1);
-    ASSERT_TRUE(write_value(volume_, kFirst, 'b'));
-    ASSERT_TRUE(write_value(volume_, kSecond, 'c'));
-  }
-  void fill_volume(char value) {
-    for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kMiB)
-      ASSERT_TRUE(write_value(volume_, {offset, kMiB}, value));
-  }
-  void replace_peer(std::size_t source, std::size_t target, pb::CopyGrant::Purpose purpose) {
-    world.run_for(2s);
-    grant_copy(source, target, purpose, kGiB);
-    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
-    servers.at(source).grants.clear_copies();
-    commit_epoch(source, target, {0, 1, 2, 3});
-  }
-  pb::SnapshotRefusal revert_volume(std::size_t mirror, bool is_check = false, int plan_index = 0) {
-    pb::VolumeOperation& operation = *config.add_operations();
-    const std::uint64_t number = config.version();
-    operation.set_number(number);
-    operation.mutable_revert()->set_snapshot_id(plan.snapshots(plan_index).snapshot_id());
-    operation.mutable_revert()->set_is_check(is_check);
-    operation.mutable_revert()->set_cut_id(plan.snapshots(plan_index).cut_id());
-    publish_config({0, mirror});
-    EXPECT_TRUE(world.run_until(
-        [&] { return get_report(mirror).progress().last_revert_number() == number; }, 10s));
-    config.clear_operations();
-    publish_config({0, mirror});
-    return get_report(mirror).progress().revert_refusal();
-  }
-  // Only node 0 logs the revert to the first snapshot.
-  void strand_revert() {
-    pb::VolumeOperation& operation = *config.add_operations();
-    operation.set_number(config.version());
-    operation.mutable_revert()->set_snapshot_id(plan.snapshots(0).snapshot_id());
-    operation.mutable_revert()->set_cut_id(plan.snapshots(0).cut_id());
-    strand_write([&] { publish_config({0, 1}); });
-  }
-  void crash_server(std::size_t index) {
-    kill_server(index);
-    world.get_fabric().unblock_link(get_host(0), get_host(1));
-    world.get_fabric().unblock_link(get_host(1), get_host(0));
-  }
-  // Its cutover ends the pending operations.
-  void remirror(std::size_t source, std::size_t target) {
-    world.run_for(2s);
-    grant_copy(source, target, pb::CopyGrant::REMIRROR, kGiB);
-    ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
-    servers.at(source).grants.clear_copies();
-    config.clear_operations();
-    commit_epoch(source, target, {source, target});
-    world.run_for(5s);
-  }
-  // Creates another volume on two nodes.
-  PairId create_pair(std::size_t primary, std::size_t mirror, std::uint64_t size,
-                     std::uint64_t origin_cut_id = 0) {
-    pb::ConfigUpdate update;
-    pb::VolumeConfig& other = *update.add_configs() = config;
-    other.set_volume_id(kVolumeId + ++other_count_);
-    other.set_size_bytes(size);
-    *other.mutable_primary() = servers.at(primary).member;
-    *other.mutable_mirror() = servers.at(mirror).member;
-    if (origin_cut_id != 0) other.mutable_origin()->set_cut_id(origin_cut_id);
-    for (const std::size_t index : {primary, mirror}) {
-      if (servers.at(index).shard) send_update(index, update);
-    }
-    world.run_for(1s);
-    return PairId(other.volume_id());
-  }
-  Replica& get_replica(std::size_t index, PairId id) {
-    return *servers.at(index).shard->get_node()->get_replicas().find_replica(id);
-  }
-  char read_stored(std::size_t index, ImageId image, ByteRange range) {
-    std::optional<ReadResult> content;
-    get_store(index).read(image, range, [&](ReadResult result) { content = std::move(result); });
-    EXPECT_TRUE(world.run_until([&] { return content.has_value(); }, 1s));
-    return content.value().bad_blocks.empty() ? content->data.as_string_view().front() : '?';
-  }
-
-  // Sends `message` as a client, and returns the node's reply.
-  pb::ServerMessage call_node(std::size_t index, pb::ClientMessage message) {
-    std::unique_ptr<Connection>& connection = connections_[index];
-    if (!connection) {
-      connection = reader_.connect({servers.at(index).member.address(), Role::kServer, "a"});
-      connection->set_handlers({.on_frame =
-                                    [this](const Frame& frame) {
-                                      ASSERT_TRUE(frame.parse_into(reply_.emplace()));
-                                      payload_ = frame.payload.as_string_view();
-                                      if (!reply_->has_config_changed()) return;
-                                      announced_members_ = reply_->config_changed().config();
-                                      reply_.reset();
-                                    },
-                                .on_closed = [](const Status&) {}});
-    }
-    message.set_volume_id(kVolumeId);
-    reply_.reset();
-    connection->send(message);
-    EXPECT_TRUE(world.run_until([&] { return reply_.has_value(); }, 5s));
-    return reply_.value_or(pb::ServerMessage());
-  }
-  static pb::ClientMessage make_request(std::uint64_t id, ByteRange range) {
-    pb::ClientMessage message;
-    pb::SnapshotRequest& request = *message.mutable_snapshot();
-    request.set_snapshot_id(id);
-    request.set_secret("reader");
-    request.set_offset(range.offset);
-    request.set_length(range.length);
-    return message;
-  }
-  StatusCode get_error_code(std::size_t index, const pb::ClientMessage& message) {
-    return static_cast<StatusCode>(call_node(index, message).io().error().code());
-  }
-  std::optional<char> read_snapshot(std::size_t index, std::uint64_t id, ByteRange range) {
-    if (call_node(index, make_request(id, range)).io().has_error()) return std::nullopt;
-    return payload_.at(0);
-  }
-
-  AttachedVolume& volume_ = open_client();
-  pb::VolumeConfig announced_members_;
-
- private:
-  sim::Process reader_{world, {Role::kAgent, "", "reader"}};
-  std::map<std::size_t, std::unique_ptr<Connection>> connections_;
-  std::optional<pb::ServerMessage> reply_;
-  std::string payload_;
-  std::uint64_t other_count_ = 0;
-};
 
 TEST_F(ServerSnapshotTest, BothMembersServeItUntilItIsDeleted) {
   diverge_from_snapshot();
@@ -608,160 +411,6 @@ TEST_F(ServerSnapshotTest, UncommittedCutOfAFormerMemberIsNoRefusal) {
   EXPECT_EQ(get_report(0).snapshot_refusal(), pb::SNAPSHOT_NOT_REFUSED);
 }
 
-TEST_F(ServerSnapshotTest, FormerMemberIsReleasedOnceItHasNoBlockThatTheMembersLack) {
-  ASSERT_TRUE(write_value(volume_, kFirst, 'x'));
-  ASSERT_TRUE(write_value(volume_, kSecond, 'y'));
-  create_snapshot(1);
-  fill_volume('b');
-  world.run_for(10s);
-  for (const std::size_t index : {0, 1}) corrupt_blocks(index, 'x');
-  corrupt_blocks(0, 'y');
-  set_snapshot_rate(0);
-  replace_peer(0, 2, pb::CopyGrant::MOVE);
-  world.run_for(5s);
-  ASSERT_FALSE(is_released(1));
-
-  set_snapshot_rate(kGiB);
-  ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 60s));
-  for (const std::size_t index : {0, 2}) {
-    EXPECT_EQ(read_stored(index, {kVolumeId, SnapshotId(1)}, kFirst), '?');
-    EXPECT_EQ(read_stored(index, {kVolumeId, SnapshotId(1)}, kSecond), 'y');
-  }
-}
-
-// The former member is gone, and only a standby's head has the block.
-TEST_F(ServerSnapshotTest, SnapshotIsRepairedWithTheBlockThatTheHeadHasReceived) {
-  ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
-  create_snapshot(1);
-  grant_copy(0, 3, pb::CopyGrant::STANDBY, kGiB);
-  world.run_for(10s);
-  kill_server(3);
-  kill_server(1);
-  corrupt_blocks(0, 'a');
-  replace_peer(0, 2, pb::CopyGrant::REMIRROR);
-  world.run_for(5s);
-  ASSERT_EQ(read_stored(2, {kVolumeId, SnapshotId(1)}, kFirst), '?');
-  start_server(3);
-  EXPECT_EQ(read_value(volume_, kFirst), 'a');
-  // The fetches that clear the snapshot's damage back off.
-  ASSERT_TRUE(
-      world.run_until([&] { return find_cut_id(0, 1) != 0 && find_cut_id(2, 1) != 0; }, 1h));
-  for (const std::size_t index : {0, 2})
-    EXPECT_EQ(read_stored(index, {kVolumeId, SnapshotId(1)}, kFirst), 'a');
-}
-
-TEST_F(ServerSnapshotTest, RevertWaitsForABlockThatOnlyAFormerMemberHas) {
-  diverge_from_snapshot();
-  world.run_for(10s);
-  corrupt_blocks(0, 'a');
-  servers[1].grants.set_granted_snapshot_rate(0);
-  replace_peer(0, 2, pb::CopyGrant::MOVE);
-  world.run_for(5s);
-  ASSERT_EQ(read_stored(2, {kVolumeId, SnapshotId(1)}, kFirst), '?');
-  EXPECT_EQ(revert_volume(2), pb::SNAPSHOT_NOT_HELD);
-  EXPECT_EQ(read_value(volume_, kFirst), 'b');
-
-  set_snapshot_rate(kGiB);
-  ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 120s));
-  EXPECT_EQ(revert_volume(2), pb::SNAPSHOT_NOT_REFUSED);
-  EXPECT_EQ(read_value(volume_, kFirst), 'a');
-}
-
-// Node 1 crashes before the revert's record arrives. Its head has 'b', and only its snapshot has an
-// intact 'a'. Node 2 has replaced it, which completes the revert.
-class StrandedRevertTest : public ServerSnapshotTest {
- protected:
-  using ServerSnapshotTest::ServerSnapshotTest;
-
-  void SetUp() override {
-    diverge_from_snapshot();
-    world.run_for(10s);
-    corrupt_blocks(0, 'a');
-    strand_revert();
-    crash_server(1);
-    remirror(0, 2);
-    ASSERT_EQ(read_value(volume_, kSecond), 0);
-    set_snapshot_rate(0);
-    world.run_for(2s);
-    start_server(1);
-  }
-};
-
-TEST_F(StrandedRevertTest, BadBlockIsRepairedFromTheSnapshotOfTheFormerMember) {
-  EXPECT_EQ(read_value(volume_, kFirst), 'a');
-  set_snapshot_rate(kGiB);
-  EXPECT_TRUE(world.run_until([&] { return is_released(1); }, 120s));
-}
-
-TEST_F(StrandedRevertTest, FormerMemberKeepsTheDeletedSnapshotUntilTheBadBlockIsRepaired) {
-  servers[1].controller_connection = nullptr;  // Of the crashed process.
-  ASSERT_TRUE(world.run_until([&] { return servers[1].controller_connection != nullptr; }, 10s));
-  delete_snapshots();
-  EXPECT_EQ(read_value(volume_, kFirst), 'a');
-  ASSERT_TRUE(world.run_until([&] { return is_released(1); }, 120s));
-  EXPECT_EQ(get_store(1).find_snapshot({kVolumeId, SnapshotId(1)}), nullptr);
-}
-
-class Level3StrandedRevertTest : public StrandedRevertTest {
- protected:
-  Level3StrandedRevertTest() : StrandedRevertTest(FeatureLevel::kLevel3) {}
-};
-
-TEST_F(Level3StrandedRevertTest, CopyToTheFormerMemberKeepsTheBlockOfTheDeletedSnapshot) {
-  crash_server(2);
-  servers[1].controller_connection = nullptr;  // Of the crashed process.
-  ASSERT_TRUE(world.run_until([&] { return servers[1].controller_connection != nullptr; }, 10s));
-  pb::ConfigUpdate update;
-  plan.clear_snapshots();
-  plan.add_deleted_snapshot_ids(1);
-  *update.add_snapshot_plans() = plan;
-  for (const std::size_t index : {0, 1}) send_update(index, update);
-  remirror(0, 1);
-  EXPECT_EQ(read_value(volume_, kFirst), 'a');
-}
-
-TEST_F(StrandedRevertTest, MemberWithAnErrorMarkerTakesNoBlockFromBeforeTheRevert) {
-  commit_epoch(2, 0, {0, 2});
-  EXPECT_EQ(read_value(volume_, kFirst).value_or('a'), 'a');
-  set_snapshot_rate(kGiB);
-  world.run_for(60s);
-  EXPECT_EQ(read_value(volume_, kFirst), 'a');
-}
-
-// Node 0 has reverted to 'a' alone, and has crashed. Node 1 has lost 'b', and the revert is
-// cancelled.
-class CancelledRevertTest : public ServerSnapshotTest {
- protected:
-  CancelledRevertTest() : ServerSnapshotTest(FeatureLevel::kLevel3) {}
-
-  void SetUp() override {
-    diverge_from_snapshot();
-    world.run_for(10s);
-    corrupt_blocks(1, 'b');
-    strand_revert();
-    world.run_for(50ms);
-    crash_server(0);
-    config.clear_operations();
-    commit_epoch(1, 0, {1});
-    remirror(1, 2);
-    ASSERT_EQ(read_value(volume_, kSecond), 'c');
-  }
-};
-
-TEST_F(CancelledRevertTest, BadBlockIsNotRepairedWithTheContentOfTheSnapshot) {
-  start_server(0);
-  EXPECT_EQ(read_value(volume_, kFirst), std::nullopt);
-  EXPECT_EQ(read_stored(0, kVolumeId, kFirst), 'a');
-}
-
-TEST_F(CancelledRevertTest, TargetKeepsNoBlockOfItsOwnRevert) {
-  crash_server(2);
-  start_server(0);
-  remirror(1, 0);
-  EXPECT_EQ(read_value(volume_, kFirst), std::nullopt);
-  EXPECT_EQ(read_value(volume_, kSecond), 'c');
-}
-
 TEST_F(ServerSnapshotTest, RevertReachesBothMembersAndAStandby) {
   diverge_from_snapshot();
   grant_copy(0, 2, pb::CopyGrant::STANDBY, kGiB);
@@ -781,33 +430,29 @@ TEST_F(ServerSnapshotTest, CheckOfARevertChangesNoData) {
   for (const std::size_t index : {0, 1}) EXPECT_EQ(read_stored(index, kVolumeId, kFirst), 'b');
 }
 
-// A known issue. The tombstone is the purge that the controller makes for the refused revert.
-TEST_F(ServerSnapshotTest, CopyIsExpectedToTakeTheSpaceThatWasPurgedForARevert) {
+TEST_F(ServerSnapshotTest, RevertThatLacksSpaceIsReportedUntilItSucceedsOrIsNotRepeated) {
   create_snapshot(1);
   fill_volume('a');
   create_snapshot(2);
-  const PairId copied_id = create_pair(2, 1, kVolumeSize);
   const PairId deleted_id = create_pair(0, 3, kVolumeSize);
   create_pair(0, 3, get_store(0).get_free_bytes() - kVolumeSize / 2);
   ASSERT_EQ(revert_volume(1), pb::SNAPSHOT_NO_SPACE);
+  world.run_for(15s);
+  EXPECT_EQ(servers[0].report.awaited_revert_bytes(), kVolumeSize);
+  world.run_for(10s);
+  EXPECT_EQ(servers[0].report.awaited_revert_bytes(), 0);
+  ASSERT_EQ(revert_volume(1), pb::SNAPSHOT_NO_SPACE);
+  // The purge that the controller makes for the revert.
   pb::ConfigUpdate update;
   pb::VolumeConfig& tombstone = *update.add_configs() = get_replica(0, deleted_id).get_config();
   tombstone.set_version(tombstone.version() + 1);
   tombstone.set_is_deleted(true);
   send_update(0, update);
   world.run_for(1s);
-  ASSERT_EQ(revert_volume(1, /*is_check=*/true), pb::SNAPSHOT_CHECK_PASSED);
-
-  pb::CopyGrant& grant = *servers[2].grants.add_copies();
-  grant.set_volume_id(copied_id);
-  grant.set_replaced_node_id(servers[1].member.node_id());
-  *grant.mutable_target() = servers[0].member;
-  grant.set_bytes_per_second(kGiB);
-  grant.set_purpose(pb::CopyGrant::MOVE);
-  world.run_for(2s);
-  const pb::SnapshotRefusal refusal = revert_volume(1);
-  ASSERT_TRUE(refusal == pb::SNAPSHOT_NOT_REFUSED || refusal == pb::SNAPSHOT_NO_SPACE);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, pb::SNAPSHOT_NOT_REFUSED), "refusal");
+  EXPECT_EQ(servers[0].report.awaited_revert_bytes(), kVolumeSize);
+  ASSERT_EQ(revert_volume(1), pb::SNAPSHOT_NOT_REFUSED);
+  world.run_for(1s);
+  EXPECT_EQ(servers[0].report.awaited_revert_bytes(), 0);
 }
 
 TEST_F(ServerSnapshotTest, CloneWithStoredZerosBeyondItsEndIsCopied) {
@@ -954,6 +599,8 @@ TEST_F(FetchWithoutSpaceTest, WritesGoOnAndTheFetchWaitsForSpace) {
   world.run_for(30s);
   EXPECT_LT(servers[0].medium->get_counters().read_bytes - read_bytes, kVolumeSize);
   EXPECT_TRUE(servers[2].report.is_snapshot_space_low());
+  ASSERT_EQ(servers[2].report.blocked_fetch_ids_size(), 1);
+  EXPECT_EQ(servers[2].report.blocked_fetch_ids(0), kVolumeId);
   fill_volume('c');
 
   pb::ConfigUpdate update;
@@ -992,62 +639,6 @@ TEST_F(ServerSnapshotTest, FullMirrorRefusesASnapshotAndKeepsWriting) {
   EXPECT_EQ(get_report(1).snapshot_refusal(), pb::SNAPSHOT_NO_SPACE);
   EXPECT_EQ(find_cut_id(1, 1), 0);
   EXPECT_TRUE(write_value(volume_, kFirst, 'a'));
-}
-
-TEST_F(ServerSnapshotTest, ScrubRepairsABlockThatOnlyASnapshotHolds) {
-  diverge_from_snapshot();
-  world.run_for(10s);
-  corrupt_blocks(1, 'a');
-  const ImageId image(kVolumeId, SnapshotId(1));
-  ASSERT_EQ(read_stored(1, image, kFirst), '?');
-  world.run_for(130s);
-  EXPECT_EQ(read_stored(1, image, kFirst), 'a');
-  EXPECT_NE(find_cut_id(1, 1), 0);
-}
-
-class SharedBadBlockTest : public ServerSnapshotTest {
- protected:
-  // The volume and snapshot 1 share a block that is bad on node 0, and that nobody has read yet.
-  void SetUp() override {
-    scrub_options.interval = 10000h;
-    kill_server(0);
-    start_server(0);
-    ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
-    create_snapshot(1);
-    world.run_for(10s);
-    corrupt_blocks(0, 'a');
-    set_snapshot_rate(0);
-  }
-};
-
-TEST_F(SharedBadBlockTest, RepairOfTheVolumeHealsTheSnapshot) {
-  ASSERT_EQ(read_value(volume_, kFirst), 'a');
-  EXPECT_EQ(read_stored(0, {kVolumeId, SnapshotId(1)}, kFirst), 'a');
-  world.run_for(1s);
-  EXPECT_NE(find_cut_id(0, 1), 0);
-}
-
-TEST_F(SharedBadBlockTest, RepairOnAnOldDiskPutsNoLaterWriteIntoTheSnapshot) {
-  const sim::Medium::Image old_image = servers[0].medium->get_image();
-  for (int count = 0; count < 3; ++count) ASSERT_TRUE(write_value(volume_, kFirst, 'b'));
-  world.run_for(1s);
-  // Without a controller, no sync shows that the replica is stale.
-  get_controller().pause();
-  kill_server(0);
-  servers[0].medium->restore(old_image);
-  scrub_options.interval = 1s;
-  start_server(0);
-  world.run_for(10s);
-  ASSERT_EQ(read_stored(0, kVolumeId, kFirst), 'b');
-  EXPECT_NE(read_stored(0, {kVolumeId, SnapshotId(1)}, kFirst), 'b');
-}
-
-TEST_F(SharedBadBlockTest, LossInTheVolumeIsReportedForTheSnapshotAndPreventsARevert) {
-  corrupt_blocks(1, 'a');
-  ASSERT_EQ(read_value(volume_, kFirst), std::nullopt);
-  world.run_for(2s);
-  for (const std::size_t index : {0, 1}) EXPECT_EQ(find_cut_id(index, 1), 0);
-  EXPECT_EQ(revert_volume(1), pb::SNAPSHOT_NOT_HELD);
 }
 
 TEST_F(ServerSnapshotTest, ProvisionalEntryReplacesNeitherTheOriginalLabelNorItsCut) {

@@ -21,11 +21,10 @@ class StandbySpaceTest : public testing::Test, public ScriptedZone {
     ASSERT_EQ(get_store().get_stored_bytes(kVolumeId), kVolumeSize);
   }
 
-  // Leaves half of the standby's size unprovisioned.
-  void add_other_member() {
+  void add_other_member(std::uint64_t unprovisioned_bytes = kVolumeSize / 2) {
     pb::VolumeConfig other = config;
     other.set_volume_id(kOtherId);
-    other.set_size_bytes(get_store().get_capacity() - kVolumeSize / 2);
+    other.set_size_bytes(get_store().get_nominal_capacity() - unprovisioned_bytes);
     other.mutable_primary()->set_node_id(get_store().get_node_id());
     other.mutable_mirror()->set_node_id(1);
     other.mutable_mirror()->set_address("absent:1");
@@ -52,10 +51,41 @@ TEST_F(StandbySpaceTest, StaysInUnwrittenSpaceUntilAMemberWritesThere) {
   add_other_member();
   EXPECT_EQ(get_store().get_stored_bytes(kVolumeId), kVolumeSize);
   EXPECT_EQ(servers[2].report.thin_room_bytes(),
-            get_store().get_capacity() - *get_store().get_credit(kOtherId));
+            get_store().get_nominal_capacity() - *get_store().get_credit(kOtherId));
   fill_other_member();
   EXPECT_EQ(find_replica(2), nullptr);
   EXPECT_TRUE(write_value(volume_, {0, kBlockSize}, 'c'));
+}
+
+TEST_F(StandbySpaceTest, StaysOnAFullyProvisionedDiskUntilAMemberWritesThere) {
+  complete_standby();
+  add_other_member(/*unprovisioned_bytes=*/0);
+  ASSERT_NE(find_replica(2), nullptr);
+  EXPECT_EQ(get_store().get_stored_bytes(kVolumeId), kVolumeSize);
+  fill_other_member();
+  EXPECT_EQ(find_replica(2), nullptr);
+}
+
+TEST_F(StandbySpaceTest, RemirrorForAWaitingWriterStartsOnAFullyProvisionedDisk) {
+  add_other_member(/*unprovisioned_bytes=*/0);
+  kill_server(1);
+  world.run_for(100ms);
+  grant_copy(0, 2, pb::CopyGrant::REMIRROR, kGiB);
+  servers[0].grants.mutable_copies(0)->set_may_overcommit(true);
+  EXPECT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+}
+
+TEST_F(StandbySpaceTest, IsNotEvictedForAnAllocationThatLacksProvisionedSpace) {
+  complete_standby();
+  add_other_member();
+  EXPECT_FALSE(get_replicas().get_space().make_room(kVolumeSize / 2 + kChunkSize));
+  EXPECT_NE(find_replica(2), nullptr);
+}
+
+TEST_F(StandbySpaceTest, ReservationNeedsProvisionedSpaceForTheWholeSize) {
+  complete_standby();
+  add_other_member(/*unprovisioned_bytes=*/kVolumeSize - kChunkSize);
+  EXPECT_TRUE(absl::IsResourceExhausted(get_store().set_replica_reserved(kVolumeId, true)));
 }
 
 TEST_F(StandbySpaceTest, CopyBeginsAgainIfItsCandidateIsEvictedBeforeTheFirstReply) {

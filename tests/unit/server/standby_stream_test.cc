@@ -200,6 +200,21 @@ TEST_F(StandbyStreamTest, QueuedWriteReplacesNoLaterContentThatTheLastPassHasSen
   }
 }
 
+// A source with an old disk may end at the omitted write, and sends nothing up to the watermark.
+TEST_F(StandbyStreamTest, WatermarkPassesNoWriteThatWasOmittedForALaterOne) {
+  set_rate(kMiB);
+  ASSERT_TRUE(write_value(*volume, {0, kBlockSize}, 'b'));
+  const Sequence omitted_sequence = find_replica(0)->get_stored().last_sequence;
+  ASSERT_TRUE(write_value(*volume, {kChunkSize, 2 * kChunkSize}, 'c'));
+  ASSERT_TRUE(write_value(*volume, {0, kBlockSize}, 'd'));
+  ASSERT_FALSE(get_prefix());
+  ASSERT_TRUE(world.run_until(
+      [&] { return find_replica(2)->get_watermarks().get_highest() >= omitted_sequence; }, 30s));
+  EXPECT_EQ(read_replica(2)[0], 'd');
+  ASSERT_TRUE(wait_until_current());
+  EXPECT_TRUE(read_replica(2) == read_replica(0));
+}
+
 TEST_F(StandbyStreamTest, PassEndsThePrefixUntilTheNextStream) {
   start_standby();
   clear_grants();

@@ -329,6 +329,24 @@ TEST(StoreOpenTest, TebibyteReplicaCostsOnlyWhatItStores) {
   EXPECT_LT(store.medium.get_counters().written_bytes, 32 * kBlockSize);
 }
 
+// Each checkpoint takes several times the age at which a generation ends.
+TEST_F(StoreTest, LightWritesDoNotWaitForTheCheckpointsOfASlowDisk) {
+  constexpr Duration kLatency = std::chrono::milliseconds(800);
+  store_.medium.get_options().latency = {kLatency, kLatency};
+  Duration longest_flush{};
+  for (std::uint64_t index = 0; index < 100; ++index) {
+    const Duration started_at = store_.world.get_time();
+    store_.write(kVolume, index * kChunkSize, {index + 1});
+    ASSERT_TRUE(store_.flush());
+    longest_flush = std::max(longest_flush, store_.world.get_time() - started_at);
+  }
+  EXPECT_LT(to_seconds(longest_flush), to_seconds(5 * kLatency));
+
+  // The last generation still gets its checkpoint, which copies its blocks out of the log.
+  for (int round = 0; round < 5; ++round) store_.run_until_idle();
+  EXPECT_GE(store_.find_blocks(100).size(), 2);
+}
+
 TEST_F(StoreTest, ReadsThatWaitForOneChecksumPageAreVerifiedInBoundedEvents) {
   const Tags tags = make_tags(1, kBlocksPerIo);
   fill_replica(1);

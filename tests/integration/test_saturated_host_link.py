@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import time
+from pathlib import Path
 
 import nbd
 import pytest
@@ -15,6 +16,18 @@ from harness.zone_load import attach_volumes
 VOLUME_COUNT = 30
 LINK_BITS_PER_SECOND = 100_000_000
 FAIR_REPLY_INTERVAL_SECONDS = VOLUME_COUNT * MIB * 8 / LINK_BITS_PER_SECOND
+AVAILABLE_ALGORITHMS = Path("/proc/sys/net/ipv4/tcp_available_congestion_control").read_text()
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+
+def set_congestion_control(cluster, algorithm):
+    for process in cluster.list_processes("server"):
+        prefix = ["ip", "-n", process.namespace]
+        (route,) = json.loads(
+            subprocess.check_output([*prefix, "-j", "route", "show", "default"], timeout=30))
+        subprocess.run([*prefix, "route", "change", "default", "via", route["gateway"],
+                        "congctl", algorithm], check=True, timeout=30)
 
 
 def limit_link_to_agent(cluster):
@@ -26,10 +39,9 @@ def limit_link_to_agent(cluster):
                     "latency", "50ms"], check=True, timeout=30)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
-@mark_known_issue("A saturated link of a compute host is shared unevenly among its volumes")
-def test_each_volume_gets_a_third_of_its_fair_share_of_a_saturated_link(start_cluster):
+def check_shares(start_cluster, algorithm, seconds):
     cluster = start_cluster(netns=True, servers_per_zone=10, shards=2, set="agent.thread_count=1")
+    set_congestion_control(cluster, algorithm)
     handles = [connect_nbd(volume["nbd_uri"])
                for volume in attach_volumes(cluster, VOLUME_COUNT, 2 * MIB)]
     for handle in handles:
@@ -40,7 +52,7 @@ def test_each_volume_gets_a_third_of_its_fair_share_of_a_saturated_link(start_cl
                for handle in handles for offset in (0, MIB)}
     started_at = time.monotonic()
     reply_times = dict.fromkeys(handles, started_at)
-    while (now := time.monotonic()) < started_at + 120:
+    while (now := time.monotonic()) < started_at + seconds:
         for (handle, offset), cookie in cookies.items():
             while handle.poll(0):
                 pass
@@ -51,3 +63,15 @@ def test_each_volume_gets_a_third_of_its_fair_share_of_a_saturated_link(start_cl
         check_promise(wait_seconds < 3 * FAIR_REPLY_INTERVAL_SECONDS,
                       f"a volume has had no reply for {wait_seconds:.1f} s")
         time.sleep(0.01)
+
+
+def test_each_volume_gets_a_third_of_its_fair_share_of_a_saturated_link(start_cluster):
+    check_shares(start_cluster, "cubic", seconds=120)
+
+
+@pytest.mark.skipif("bbr" not in AVAILABLE_ALGORITHMS.split(), reason="the kernel lacks BBR")
+@mark_known_issue("With BBR, a volume can wait over 10 s when its host's link becomes saturated")
+def test_each_volume_gets_that_share_with_bbr(start_cluster):
+    # The long wait follows most first bursts, but not all.
+    for _ in range(6):
+        check_shares(start_cluster, "bbr", seconds=20)

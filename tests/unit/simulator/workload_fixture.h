@@ -1,0 +1,30 @@
+#pragma once
+
+#include "sim/system/tenant.h"
+#include "sim/system/tracer.h"
+
+namespace bulkhead::sim {
+
+// A running zone and one agent, without faults.
+struct WorkloadFixture {
+  WorkloadFixture(std::uint64_t seed, const ZoneOptions& options, const TenantProfile& profile)
+      : world(seed), zone(world, verdict, options), workload{world,      verdict,     zone,
+                                                             durability, IoProfile(), profile} {
+    durability.set_acknowledgement_observer([](VolumeId) {});
+    workload.agents.push_back(std::make_shared<Agent>(world, "agent-0"));
+    zone.start();
+  }
+
+  [[nodiscard]] const pb::VolumeRecord& get_record(VolumeId id) const {
+    return zone.get_volumes().at(id).back();
+  }
+
+  World world;
+  Verdict verdict;
+  Zone zone;
+  Tracer tracer{world, zone, spdlog::level::off};
+  DurabilityChecker durability{world, verdict, zone};
+  Workload workload;
+};
+
+}  // namespace bulkhead::sim
