@@ -12,8 +12,8 @@ UNITY_BUILD ?= OFF
 BUILD_DIRECTORY ?= build
 SANITIZE_DIRECTORY := $(BUILD_DIRECTORY)-sanitize
 DEV_DIRECTORY := $(BUILD_DIRECTORY)-dev
-# The commit of version 0.4.0, from which a zone must be able to upgrade under load.
-RELEASE_COMMITS := 8bbe6a0d
+# The commits of versions 0.4.0 and 0.5.0, from which a zone must be able to upgrade under load.
+RELEASE_COMMITS := 8bbe6a0d 0db2700d
 export BULKHEAD_BUILD_DIRECTORY := $(BUILD_DIRECTORY)
 CONFIGURE := cmake --log-level=WARNING -DCMAKE_UNITY_BUILD=$(UNITY_BUILD) --preset
 # Debian's interpreter is the one that sees Debian's python3-* packages.

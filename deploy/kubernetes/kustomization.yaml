@@ -5,4 +5,4 @@ resources: [driver.yaml, controller.yaml, node.yaml]
 images:
   - name: bulkhead-csi
     newName: localhost/bulkhead-csi  # Or your registry's name for it.
-    newTag: "0.5.0"
+    newTag: "0.5.1"

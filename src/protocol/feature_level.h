@@ -12,11 +12,12 @@ enum class FeatureLevel : std::uint32_t {
   kLevel1 = 1,  // Of 0.2.0, which does not state it.
   kLevel2 = 2,  // Of 0.3.0.
   kLevel3 = 3,  // Of 0.4.0.
-  kLevel4 = 4,
+  kLevel4 = 4,  // Of 0.5.0.
+  kLevel5 = 5,
 };
 
 // The level that this program supports, and at which a new zone starts.
-inline constexpr FeatureLevel kNewestFeatureLevel = FeatureLevel::kLevel4;
+inline constexpr FeatureLevel kNewestFeatureLevel = FeatureLevel::kLevel5;
 // The lowest level at which this program serves, and of a program that may run beside it. Lower
 // levels occur only in stored data and in refusals.
 inline constexpr FeatureLevel kOldestFeatureLevel = FeatureLevel::kLevel3;

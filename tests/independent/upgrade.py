@@ -17,7 +17,7 @@ from independent.writer_faults import run_pending_fence_episode
 
 # The order of docs/operating/upgrading.md.
 ROLES = ("controller", "placement", "server", "api", "agent")
-FEATURE_LEVEL = 4
+FEATURE_LEVEL = 5
 
 
 def upgrade_process(name: str, program: Path, testbed: Testbed, generator: random.Random) -> None:

@@ -33,7 +33,7 @@ def test_daemons_name_both_routes_and_serve_after_the_migration(
     cluster.cli.run_failing("volume", "show", "a/db", "--retries", 0, "--timeout", "2s")
 
     result = cluster.cli.run(*list_migrate_arguments(cluster))
-    assert result == {"zone": "a", "previous_feature_level": level, "feature_level": 4}
+    assert result == {"zone": "a", "previous_feature_level": level, "feature_level": 5}
     digests = fixture.attach_images()
     assert read_digests(digests) == digests
     assert "needs no migration" in cluster.cli.run_text(*list_migrate_arguments(cluster))

@@ -28,7 +28,9 @@ std::uint64_t compute_owner_id(const pb::Schedule& schedule, std::uint64_t salt,
     for (const pb::VolumeRecord* volume : volumes) {
       const std::uint64_t undelete_count =
           is_bug_injected("retain_across_undelete") ? 0 : volume->snapshots().undelete_count();
-      id += compute_fingerprint(fmt::format("{}/{}", volume->volume_id(), undelete_count));
+      // Without an undelete, the mark must equal the one that release 0.5.0 has stored.
+      const std::string suffix = undelete_count == 0 ? "" : fmt::format("/{}", undelete_count);
+      id += compute_fingerprint(std::to_string(volume->volume_id()) + suffix);
     }
   }
   return id | 1;
