@@ -31,9 +31,11 @@ constexpr Duration kMinBacklogDuration = seconds(2);
 constexpr std::uint64_t kMeasuredTransferSize = 64 * kKiB;
 constexpr Duration kMaxFastTransferTime = milliseconds(50);
 constexpr int kMinRateRatio = 8;
-// Measurements take at most this share of the time.
-constexpr int kMeasurementIntervalFactor = 20;
-constexpr Duration kMinMeasurementInterval = seconds(1);
+// The pause after a measurement is this multiple of its duration, within bounds. Without the upper
+// one, a single delayed reply would keep the volumes on a slow path for up to minutes.
+constexpr int kMeasurementPauseFactor = 20;
+constexpr Duration kMinMeasurementPause = seconds(1);
+constexpr Duration kMaxMeasurementPause = seconds(2);
 
 constexpr Duration kConnectTimeout = milliseconds(250);
 // Every kLongAttemptInterval-th attempt waits longer, so that a slow link connects too.
@@ -139,9 +141,9 @@ bool NodeLink::is_much_slower_than(NodeLink& other) {
 std::optional<Duration> NodeLink::measure_transfer_time() {
   if (!is_ready_ || is_suspect_ || measured_ping_count_ > 0) return std::nullopt;
   const Time now = runtime_.get_time();
-  if (!transfer_time_ ||
-      now > measured_at_ +
-                std::max(kMinMeasurementInterval, kMeasurementIntervalFactor * *transfer_time_)) {
+  if (!transfer_time_ || now > measured_at_ + *transfer_time_ +
+                                   std::clamp(kMeasurementPauseFactor * *transfer_time_,
+                                              kMinMeasurementPause, kMaxMeasurementPause)) {
     transfer_time_.reset();
     measured_at_ = now;
     send_ping(Time::max(), Buffer::allocate_zeroed(kMeasuredTransferSize));

@@ -26,7 +26,7 @@ state_directory = "/var/lib/bulkhead/agent"
 
 def install_systemd_and_agent(root: Path, agent_directory: Path) -> None:
     for path in ("etc/systemd/system", "run", "tmp", "var/tmp", "var/lib/bulkhead/agent"):
-        (root / path).mkdir(parents=True)
+        (root / path).mkdir(parents=True, exist_ok=True)
     program = BINARY_DIRECTORY / "bulkhead"
     copy_programs(["/lib/systemd/systemd", "/usr/bin/systemctl", str(program)], root)
     (root / program.relative_to("/")).rename(root / "usr/bin/bulkhead")

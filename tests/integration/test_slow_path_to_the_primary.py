@@ -24,7 +24,8 @@ def test_client_leaves_a_primary_whose_path_is_very_slow(start_cluster):
     handle = connect_nbd(cluster.attach_volume("db"))
     for _ in range(ROUND_COUNT):
         write_range(handle, b"data")
-        host = hosts[cluster.wait_for_health("db")["primary"]]
+        primary = cluster.wait_for_health("db")["primary"]
+        host = hosts[primary]
         device = json.loads(run_in_router("ip", "-j", "route", "get", host))[0]["dev"]
         for command in (f"qdisc add dev {device} root handle 1: htb",
                         f"class add dev {device} parent 1: classid 1:1 htb rate 2Mbit",
@@ -39,5 +40,6 @@ def test_client_leaves_a_primary_whose_path_is_very_slow(start_cluster):
             }}""")
         cookie = start_write(handle, generate_data(8 * MIB), 0)
         assert poll_command(handle, cookie, 15), "no reply within 15 s"
+        assert cluster.get_volume("db")["primary"] != primary
         run_in_router("nft", "delete table ip faults")
         run_in_router("tc", "qdisc", "del", "dev", device, "root")

@@ -53,5 +53,23 @@ TEST_F(NodeLinkTest, CongestionOfAnotherConnectionExplainsASilenceForABoundedTim
   EXPECT_LT(silent_link_->get_congestion_deadline(), host_.get_time());
 }
 
+TEST_F(NodeLinkTest, OneSlowMeasurementDoesNotDelayTheNextForLong) {
+  auto& options = world_.get_fabric().get_options();
+  const double normal_rate = std::exchange(options.bytes_per_second, 0.1 * kMiB);
+  options.socket_buffer_size = 2 * kMiB;
+  for (int count = 0; count < 256; ++count) busy_link_->send({}, Buffer::allocate_zeroed(4 * kKiB));
+  world_.run_for(3s);
+  EXPECT_FALSE(busy_link_->is_much_slower_than(*silent_link_));
+  world_.run_for(1s);
+  EXPECT_FALSE(busy_link_->is_much_slower_than(*silent_link_));
+
+  // The data that the busy link has queued keeps its rate.
+  options.bytes_per_second = normal_rate;
+  world_.run_for(2s);
+  std::ignore = busy_link_->is_much_slower_than(*silent_link_);
+  world_.run_for(100ms);
+  EXPECT_TRUE(busy_link_->is_much_slower_than(*silent_link_));
+}
+
 }  // namespace
 }  // namespace bulkhead
