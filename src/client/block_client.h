@@ -142,8 +142,9 @@ struct VolumeHandlers {
   absl::AnyInvocable<void(const std::vector<std::string>&)> on_controllers_changed;
   // The attachment has ended. Runs once, after the pending requests have failed.
   absl::AnyInvocable<void(const Status&)> on_ended;
-  // The other host of a live migration is about to read. A caller that learns late that nobody
-  // waits for a write must find out now, and call settle_requests() from here.
+  // In a live migration, the other host is about to read, or the write access is about to move. A
+  // caller that learns late that nobody waits for a write must find out now, and call
+  // settle_requests() from here.
   Callback on_barrier_check{};
 };
 

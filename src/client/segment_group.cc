@@ -39,6 +39,18 @@ void SegmentGroup::grant_write_access(std::uint64_t attachment_number) {
   for (VolumeSession* session : sessions_) session->grant_write_access(attachment_number);
 }
 
+bool SegmentGroup::withdraw_other_writes(const VolumeSession& caller, std::uint64_t number,
+                                         bool is_read_only) {
+  const auto has_outdated_write = [number](const VolumeSession* session) {
+    return session->has_outdated_write(number);
+  };
+  if (std::ranges::none_of(sessions_, has_outdated_write)) return false;
+  for (VolumeSession* session : sessions_) {
+    if (session != &caller) session->withdraw_with_other_segment(number, is_read_only);
+  }
+  return true;
+}
+
 void SegmentGroup::finish_withdrawals() {
   for (VolumeSession* session : sessions_) session->finish_withdrawal();
 }

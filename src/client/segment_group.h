@@ -28,6 +28,9 @@ class SegmentGroup {
   void add_end_handler(std::function<void(const Status&)> handler);
   void end_sessions(const Status& status);
   void grant_write_access(std::uint64_t attachment_number);
+  // `caller` has heard of attachment `number`. A request may span segments, so if any of them has
+  // an outdated write, all withdraw their writes. Returns whether `caller` has to.
+  bool withdraw_other_writes(const VolumeSession& caller, std::uint64_t number, bool is_read_only);
   // Both run completions, so call them from the event loop.
   void finish_withdrawals();
   pb::SavedVolume suspend_sessions(PayloadWriter& payloads);

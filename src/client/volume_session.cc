@@ -222,9 +222,7 @@ void VolumeSession::check_epoch_if_due() {
 void VolumeSession::refresh_attachment(const pb::VolumeConfig& config) {
   pb::VolumeConfig& current = attachment_.config;
   if (!end_status_.ok() || config.attachment_number() <= current.attachment_number()) return;
-  restart_as_new_writer();
-  current.set_attachment_number(config.attachment_number());
-  current.mutable_attachment()->set_is_read_only(config.attachment().is_read_only());
+  adopt_attachment_number(config.attachment_number(), config.attachment().is_read_only());
   if (current.has_primary()) report_config();
   advance();
 }
@@ -261,21 +259,52 @@ void VolumeSession::handle_write_access(const Result<pb::VolumeConfig>& config) 
 
 void VolumeSession::grant_write_access(std::uint64_t attachment_number) {
   if (!end_status_.ok() || attachment_number <= writable_number_) return;
-  writable_number_ = attachment_number;
-  access_query_.reset();
   pb::VolumeConfig& config = attachment_.config;
   if (config.attachment_number() < attachment_number) {
-    restart_as_new_writer();
-    config.set_attachment_number(attachment_number);
+    adopt_attachment_number(attachment_number, /*is_read_only=*/false);
+  } else {
+    detect_abandoned_writes();
   }
+  writable_number_ = attachment_number;
+  access_query_.reset();
   if (can_write()) config.mutable_attachment()->clear_is_read_only();
   if (config.has_primary()) report_config();
   advance();
 }
 
+// It may call settle_requests(), which acts on the attachment's present role.
+void VolumeSession::detect_abandoned_writes() {
+  if (queue_.has_write() && handlers_.on_barrier_check) handlers_.on_barrier_check();
+}
+
+void VolumeSession::adopt_attachment_number(std::uint64_t number, bool is_read_only) {
+  detect_abandoned_writes();
+  const bool must_withdraw = group_ != nullptr
+                                 ? group_->withdraw_other_writes(*this, number, is_read_only)
+                                 : has_outdated_write(number);
+  restart_as_new_writer(number, is_read_only, must_withdraw);
+}
+
+bool VolumeSession::has_outdated_write(std::uint64_t number) const {
+  return attachment_.config.attachment_number() < number &&
+         (queue_.has_sent_write() || queue_.has_barrier());
+}
+
+void VolumeSession::withdraw_with_other_segment(std::uint64_t number, bool is_read_only) {
+  if (!end_status_.ok() || !queue_.has_write()) return;
+  if (attachment_.config.attachment_number() < number) {
+    restart_as_new_writer(number, is_read_only, /*must_withdraw=*/true);
+    if (attachment_.config.has_primary()) report_config();
+    advance();
+  } else if (!can_write()) {
+    withdraw_writes(/*is_repeatable=*/false);
+  }
+}
+
 // Another host may have written since this client's last attachment number. So what the client knew
 // is no evidence any more, and a resent write could undo one of that host's.
-void VolumeSession::restart_as_new_writer() {
+void VolumeSession::restart_as_new_writer(std::uint64_t number, bool is_read_only,
+                                          bool must_withdraw) {
   for (MemberRoute* route : {primary_.get(), mirror_.get()}) {
     if (route == nullptr) continue;
     route->release();
@@ -288,8 +317,7 @@ void VolumeSession::restart_as_new_writer() {
     former_writer_.emplace().set_writer_id(writer_id_);
     former_writer_->set_acknowledged_sequence(acknowledged_sequence_);
   }
-  if ((queue_.has_sent_write() || queue_.has_barrier()) &&
-      !is_bug_injected("resend_after_handover"))
+  if (must_withdraw && !is_bug_injected("resend_after_handover"))
     withdraw_writes(/*is_repeatable=*/false);
   if (group_ != nullptr) {
     claim_state_ = ClaimState::kUnclaimed;
@@ -299,6 +327,8 @@ void VolumeSession::restart_as_new_writer() {
   writer_number_ = 0;
   acknowledged_sequence_ = Sequence();
   has_offered_sequence_ = false;
+  attachment_.config.set_attachment_number(number);
+  attachment_.config.mutable_attachment()->set_is_read_only(is_read_only);
 }
 
 void VolumeSession::withdraw_held_writes() {
@@ -325,7 +355,7 @@ void VolumeSession::withdraw_unannounced_writes(const pb::VolumeConfig& config) 
       config.attachment().is_read_only()) {
     return;
   }
-  if (handlers_.on_barrier_check) handlers_.on_barrier_check();
+  detect_abandoned_writes();
   if (queue_.has_barrier()) withdraw_writes(/*is_repeatable=*/true);
 }
 
@@ -792,7 +822,7 @@ void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_co
     }
     // Another segment, or the previous process, may have heard of a handover first.
     if (config.attachment_number() < current.attachment_number()) return;
-    restart_as_new_writer();
+    adopt_attachment_number(config.attachment_number(), config.attachment().is_read_only());
   }
   const bool is_new_epoch = config.epoch() != current.epoch();
   std::string secret = std::move(*current.mutable_attachment_secret());

@@ -54,6 +54,10 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   // Fails the writes that wait while another host has the write access. That host would not wait
   // for them before it reads their blocks.
   void withdraw_held_writes();
+  // Whether a write from before attachment `number` was sent or abandoned, and so has to fail.
+  [[nodiscard]] bool has_outdated_write(std::uint64_t number) const;
+  // Fails the waiting writes, because another segment has such a write.
+  void withdraw_with_other_segment(std::uint64_t number, bool is_read_only);
   // Runs the completions of withdrawn writes now, so that suspend() saves those that are submitted
   // again. Call it from the event loop.
   void finish_withdrawal();
@@ -93,7 +97,9 @@ class VolumeSession final : private NodeLink::Subscriber, private RequestLimiter
   void handle_relay_request();
   void handle_refusal(MemberRoute& route);
   void apply_config(const pb::VolumeConfig& config, bool is_from_controller = false);
-  void restart_as_new_writer();
+  void detect_abandoned_writes();
+  void adopt_attachment_number(std::uint64_t number, bool is_read_only);
+  void restart_as_new_writer(std::uint64_t number, bool is_read_only, bool must_withdraw);
   void withdraw_unannounced_writes(const pb::VolumeConfig& config);
   void withdraw_writes(bool is_repeatable);
   void request_write_access();

@@ -50,6 +50,65 @@ TEST_F(BlockClientTest, HandBackFailsOnlyTheWritesThatPrecedeIt) {
   EXPECT_EQ(content_[kBlockSize], 3);
 }
 
+TEST_F(BlockClientTest, HeldWriteOfAnExitedClientIsDetectedBeforeTheWriteAccessArrives) {
+  // The source hears of a hand-back, or the destination is granted the number that it knows.
+  for (const std::uint64_t granted_number : {3, 2}) {
+    VolumeAttachment attachment{"a", {"controller:1"}, first_.config};
+    attachment.config.set_volume_id(2);
+    attachment.config.set_attachment_number(2);
+    attachment.config.mutable_attachment()->set_is_read_only(true);
+    located_ = absl::UnavailableError("no leader");
+    bool has_exited = false;
+    volume_ = nullptr;
+    volume_ = client_.open_volume(attachment, {.on_barrier_check = [&] {
+                                    if (std::exchange(has_exited, false))
+                                      volume_->settle_requests([] {});
+                                  }});
+    write_status_ = {};
+    start_write(0);
+    world_.run_for(10ms);
+
+    has_exited = true;
+    located_ = first_.config;
+    located_->set_attachment_number(granted_number);
+    if (granted_number == 3) volume_->refresh_attachment(*located_);
+    ASSERT_TRUE(wait_for_writes(10s));
+    EXPECT_TRUE(absl::IsAborted(write_status_)) << write_status_;
+    EXPECT_EQ(content_[0], 0);
+    volume_ = nullptr;
+  }
+}
+
+TEST_F(BlockClientTest, HandoverFailsEveryPieceOfAWriteThatSpansSegments) {
+  first_.config = add_layout(first_.config, 4 * kMaxSegmentCount, 2);
+  first_.config.mutable_limits()->set_iops(1);
+  located_ = second_.config = first_.config;
+  volume_ = client_.open_volume({"a", {"controller:1"}, first_.config});
+  start_write(kBlockSize);
+  ASSERT_TRUE(wait_for_writes(10s));
+  first_.holds_writes = true;
+  const auto count_writes = [this] {
+    return std::ranges::count_if(first_.received, [](const pb::ClientMessage& message) {
+      return message.io().kind() == pb::IoRequest::WRITE;
+    });
+  };
+  start_write(kMiB - kBlockSize, 2 * kBlockSize);
+  ASSERT_TRUE(world_.run_until([&] { return count_writes() > 1; }));
+  ASSERT_EQ(count_writes(), 2);  // The other piece waits for the limit.
+
+  first_.config.set_version(3);
+  first_.config.set_attachment_number(3);
+  located_ = first_.config;
+  first_.holds_writes = false;
+  volume_->refresh_attachment(first_.config);
+  ASSERT_TRUE(wait_for_writes(10s));
+  EXPECT_TRUE(absl::IsAborted(write_status_)) << write_status_;
+  EXPECT_EQ(count_writes(), 2);
+  start_write(kMiB - kBlockSize, 2 * kBlockSize);
+  EXPECT_TRUE(wait_for_writes(10s));
+  EXPECT_EQ(count_writes(), 4);
+}
+
 TEST_F(BlockClientTest, HandBackIsReportedWithoutAServerOrAController) {
   VolumeAttachment attachment{"a", {"controller:1"}, first_.config};
   attachment.config.set_volume_id(2);
