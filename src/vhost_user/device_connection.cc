@@ -280,7 +280,12 @@ Status DeviceConnection::apply_device_setting(const Message& message) {
     case kSetLog: {
       BULKHEAD_ASSIGN_OR_RETURN(range, message.read_value<FileRange>());
       BULKHEAD_RETURN_IF_ERROR(message.check_descriptor_count(1));
-      return memory_.map_log(*message.descriptors[0], range);
+      const bool is_first_log = !memory_.has_log();
+      BULKHEAD_RETURN_IF_ERROR(memory_.map_log(*message.descriptors[0], range));
+      // If the logging is on already, the connection began during a migration. QEMU has discarded
+      // the previous connection's log without reading it.
+      if (is_first_log) memory_.log_all_pages();
+      return {};
     }
     case kSetBackEndChannel:
       BULKHEAD_RETURN_IF_ERROR(message.check_descriptor_count(1));

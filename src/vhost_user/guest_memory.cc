@@ -95,8 +95,20 @@ void GuestMemory::log_write(std::uint64_t address, std::uint64_t length) {
     has_failed_ = true;
     return;
   }
-  for (std::uint64_t page = first_page; page <= last_page; ++page) {
-    std::atomic_ref(log[page / 8]).fetch_or(1U << (page % 8), std::memory_order_release);
+  for (std::uint64_t page = first_page; page <= last_page;) {
+    const std::atomic_ref bits(log[page / 8]);
+    if (page % 8 == 0 && last_page - page >= 7) {
+      bits.store(0xff, std::memory_order_release);
+      page += 8;
+    } else {
+      bits.fetch_or(1U << (page++ % 8), std::memory_order_release);
+    }
+  }
+}
+
+void GuestMemory::log_all_pages() {
+  for (const MappedRegion& region : regions_) {
+    log_write(region.guest_address, region.mapping->get_bytes().size());
   }
 }
 

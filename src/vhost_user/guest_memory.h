@@ -34,6 +34,9 @@ class GuestMemory {
   [[nodiscard]] bool write_bytes(std::uint64_t address, std::span<const std::uint8_t> bytes);
   // Call it after a write through find_client_range().
   void log_write(std::uint64_t address, std::uint64_t length);
+  // Like log_write(), it does nothing while the logging is off.
+  void log_all_pages();
+  [[nodiscard]] bool has_log() const { return log_ != nullptr; }
 
   // Null unless the range of the client's address space is within one region.
   [[nodiscard]] std::uint8_t* find_client_range(std::uint64_t address, std::uint64_t length) const;

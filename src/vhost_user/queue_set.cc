@@ -154,17 +154,40 @@ void QueueSet::start_queues() {
   for (auto& [index, queue] : queues_) start_queue(queue);
 }
 
-InFlightTable& QueueSet::get_in_flight_table(Queue& queue) {
-  if (in_flight_ && queue.index < in_flight_->get_bytes().size() / sizeof(InFlightTable)) {
-    return reinterpret_cast<InFlightTable*>(in_flight_->get_bytes().data())[queue.index];
+InFlightTable* QueueSet::find_shared_table(const Queue& queue) {
+  if (!in_flight_ || queue.index >= in_flight_->get_bytes().size() / sizeof(InFlightTable)) {
+    return nullptr;
   }
+  return reinterpret_cast<InFlightTable*>(in_flight_->get_bytes().data()) + queue.index;
+}
+
+InFlightTable& QueueSet::get_in_flight_table(Queue& queue) {
+  if (InFlightTable* table = find_shared_table(queue)) return *table;
   queue.private_table = std::make_unique<InFlightTable>();
   return *queue.private_table;
+}
+
+// Without the client's table, a reconnection cannot be told from a migration.
+void QueueSet::detect_lost_log(const Queue& queue) {
+  InFlightTable* table = find_shared_table(queue);
+  if (table == nullptr ||
+      !SplitRing::detect_lost_log(memory_, *table, *queue.addresses, queue.base)) {
+    return;
+  }
+  if (lost_log_indexes_.empty() && std::has_single_bit(++lost_log_count_)) {
+    spdlog::error(
+        "volume {}: failing all requests until the guest is rebooted, because its memory may be "
+        "incomplete: the source's agent was disconnected during its live migration",
+        volume_id_);
+  }
+  lost_log_indexes_.insert(queue.index);
 }
 
 // It waits for no kick, since an earlier server may have consumed that.
 void QueueSet::start_queue(Queue& queue) {
   if (!is_running_ || !memory_.is_ready() || !queue.kick || !queue.addresses) return;
+  // QEMU enables the first queue only after it has set up all of them.
+  if (!queue.ring) detect_lost_log(queue);
   if (!queue.ring && (queue.is_stopping || may_take_new_requests(queue))) {
     queue.ring.emplace(memory_, get_in_flight_table(queue), queue.size,
                        (features_ & kFeatureEventIndex) != 0);
@@ -187,6 +210,8 @@ std::optional<std::uint16_t> QueueSet::stop_queue(std::uint32_t index) {
       queue.ring ? queue.ring->has_inherited_requests() : queue.kick && queue.addresses;
   if (!queue.is_idle() || (may_have_inherited_requests && !queue.is_corrupted)) return std::nullopt;
   if (queue.ring) queue.base = queue.ring->get_used_index();
+  if (queue.ring && !queue.is_corrupted) queue.ring->mark_stopped();
+  lost_log_indexes_.erase(index);
   queue.ring.reset();
   queue.kick_watch.stop();
   queue.kick.reset();
@@ -249,6 +274,10 @@ std::size_t QueueSet::take_request(Queue& queue) {
   if (!taken->has_value()) return 0;
   DescriptorChain& chain = **taken;
   const std::size_t descriptor_count = chain.descriptor_count;
+  if (!lost_log_indexes_.empty()) {
+    answer_request(queue, chain, BlockAnswer::kIoError);
+    return descriptor_count;
+  }
   const auto parsed = parse_block_request(memory_, chain, volume_id_);
   if (const auto* command = std::get_if<VolumeCommand>(&parsed)) {
     handlers_.on_request(std::make_unique<Request>(*this, queue, std::move(chain), *command));

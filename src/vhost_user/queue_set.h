@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "vhost_user/block_device.h"
 #include "vhost_user/descriptor_events.h"
@@ -77,6 +78,8 @@ class QueueSet {
 
   Queue& get_queue(std::uint32_t index);
   InFlightTable& get_in_flight_table(Queue& queue);
+  InFlightTable* find_shared_table(const Queue& queue);
+  void detect_lost_log(const Queue& queue);
   void start_queue(Queue& queue);
   [[nodiscard]] bool may_take_new_requests(const Queue& queue) const;
   void locate_rings(Queue& queue);
@@ -100,8 +103,11 @@ class QueueSet {
   std::map<std::uint32_t, Queue> queues_;
   std::deque<Queue*> ready_queues_;  // They may have a request, and take turns.
   std::vector<Queue*> answered_queues_;
+  // While any queue shows that a migration has lost pages, all requests fail.
+  std::set<std::uint32_t> lost_log_indexes_;
   std::size_t pending_descriptor_count_ = 0;
   std::uint64_t corruption_count_ = 0;
+  std::uint64_t lost_log_count_ = 0;
   Timer turn_timer_;
 };
 

@@ -14,6 +14,19 @@ constexpr std::size_t kUsedEntryLength = 4;
 // With a head, it takes the place of the first entry's size while that head moves to this entry.
 constexpr std::uint32_t kMovingHeadFlag = kMaxWrittenSize + 1;
 
+// The used ring's flags and index, which one store changes together. Drivers test only bit 0 of the
+// flags, which stays clear. The others hold a mark, and the length of the list of requests in
+// flight if there is no event index to tell its end.
+struct UsedHeader {
+  alignas(4) std::uint16_t flags;
+  std::uint16_t index;
+};
+constexpr int kListLengthShift = 1;
+constexpr std::uint16_t kMarkMask = 0xf000;
+constexpr std::uint16_t kLoggingMark = 0xa000;
+constexpr std::uint16_t kLostLogMark = 0xd000;
+static_assert(((kMaxQueueSize << kListLengthShift) & kMarkMask) == 0);
+
 template <typename Value>
 Value load_shared(Value& value) {
   return std::atomic_ref(value).load(std::memory_order_acquire);
@@ -42,10 +55,10 @@ Status SplitRing::locate_rings(const QueueAddresses& addresses) {
   }
   const bool is_new = descriptors_.empty();
   descriptors_ = find_array<Descriptor>(memory_, addresses.descriptors, size_);
-  available_ =
-      find_array<std::uint16_t>(memory_, addresses.available, kEntriesPosition + size_ + 1);
-  used_ = find_array<std::uint16_t>(memory_, addresses.used,
-                                    kEntriesPosition + size_ * kUsedEntryLength + 1);
+  const std::size_t field_count = kEntriesPosition + (has_event_index_ ? 1 : 0);
+  available_ = find_array<std::uint16_t>(memory_, addresses.available, field_count + size_);
+  used_ =
+      find_array<std::uint16_t>(memory_, addresses.used, field_count + size_ * kUsedEntryLength);
   if (descriptors_.empty() || available_.empty() || used_.empty() ||
       reinterpret_cast<std::uintptr_t>(used_.data()) % alignof(UsedEntry) != 0) {
     return absl::InvalidArgumentError("a ring is misaligned or outside the guest's memory");
@@ -53,13 +66,58 @@ Status SplitRing::locate_rings(const QueueAddresses& addresses) {
   used_log_address_.reset();
   if ((addresses.flags & kLogsUsedRingFlag) != 0) used_log_address_ = addresses.used_log;
   if (is_new) recover_requests();
+  store_header();
+  log_used_ring();  // The previous server may have died before it logged its last answer.
   return {};
+}
+
+// The logging begins before the first page is copied, so its mark always reaches the destination.
+// The mark of a server that has started later may be lost with the log. If that server has answered
+// a request, the used index here then differs from `base`, which the source has read from its ring.
+bool SplitRing::detect_lost_log(GuestMemory& memory, InFlightTable& in_flight,
+                                const QueueAddresses& addresses, std::uint16_t base) {
+  const std::span shared = find_array<UsedHeader>(memory, addresses.used, 1);
+  if (shared.empty()) return false;
+  UsedHeader header = load_shared(shared.front());
+  const std::uint16_t mark = header.flags & kMarkMask;
+  if (mark == kLostLogMark) return true;
+  // A table that has been used shows that the guest is still in the memory of the marking server.
+  if (load_shared(in_flight.version) != 0 || (mark != kLoggingMark && header.index == base)) {
+    return false;
+  }
+  header.flags = (header.flags & ~kMarkMask) | kLostLogMark;
+  store_shared(shared.front(), header);
+  return true;
+}
+
+void SplitRing::mark_stopped() {
+  const auto log_address = std::exchange(used_log_address_, std::nullopt);
+  store_header();
+  if (log_address) memory_.log_write(*log_address, sizeof(UsedHeader));
+}
+
+void SplitRing::store_header() {
+  std::uint16_t flags = has_lost_log_ ? kLostLogMark : used_log_address_ ? kLoggingMark : 0;
+  if (!has_event_index_) {
+    flags |= static_cast<std::uint16_t>(available_index_ - used_index_) << kListLengthShift;
+  }
+  store_shared(*reinterpret_cast<UsedHeader*>(used_.data()), {flags, used_index_});
+}
+
+void SplitRing::store_list_end() {
+  has_event_index_ ? store_shared(used_.back(), available_index_) : store_header();
+}
+
+std::uint16_t SplitRing::load_list_length() const {
+  if (has_event_index_) return load_shared(used_.back()) - used_index_;
+  return (load_shared(used_[kFlagsPosition]) & ~kMarkMask) >> kListLengthShift;
 }
 
 // Every request that was taken is either answered or in flight, which gives the available index.
 // The base that the client states is only a guess after a crash.
 void SplitRing::recover_requests() {
   used_index_ = checked_used_index_ = available_index_ = load_shared(used_[kIndexPosition]);
+  has_lost_log_ = (load_shared(used_[kFlagsPosition]) & kMarkMask) == kLostLogMark;
   heads_by_index_.resize(size_);
   indexes_by_head_.resize(size_);
   const HeadSet listed = read_used_ring();
@@ -70,12 +128,10 @@ void SplitRing::recover_requests() {
     if (heads[head] && !listed[head]) inherited_heads_.push_back(head);
   }
   for (const std::uint16_t head : inherited_heads_) add_in_flight(head);
-  store_shared(used_.back(), available_index_);
+  store_list_end();
   store_shared(in_flight_.used_index, used_index_);
   store_shared(in_flight_.entry_count, kMaxQueueSize);
   store_shared(in_flight_.version, 1);
-  store_shared(used_[kFlagsPosition], 0);
-  log_used_ring();  // The previous server may have died before it logged its last answer.
 }
 
 SplitRing::HeadSet SplitRing::read_table() {
@@ -92,7 +148,7 @@ SplitRing::HeadSet SplitRing::read_table() {
 
 // Also adds them to `inherited_heads_`.
 SplitRing::HeadSet SplitRing::read_used_ring() {
-  const std::uint16_t taken_count = load_shared(used_.back()) - used_index_;
+  const std::uint16_t taken_count = load_list_length();
   const std::uint16_t published_count = load_shared(available_[kIndexPosition]) - used_index_;
   HeadSet heads;
   if (taken_count == 0 || taken_count > published_count || taken_count > size_) return heads;
@@ -153,7 +209,7 @@ Result<std::optional<DescriptorChain>> SplitRing::take_request(bool takes_new_re
     return make_error(StatusCode::kInvalidArgument, "its descriptor {} is in flight already", head);
   }
   add_in_flight(head);
-  store_shared(used_.back(), available_index_);
+  store_list_end();
   log_used_ring();
   return std::move(chain);
 }
@@ -165,7 +221,8 @@ void SplitRing::answer_request(std::uint16_t head, std::uint32_t written_size) {
   store_shared(first.head, head);
   store_shared(first.written_size, written_size);
   store_shared(in_flight_.last_answered_head, head);
-  store_shared(used_[kIndexPosition], ++used_index_);
+  ++used_index_;
+  store_header();
   store_shared(in_flight_.entries[head].is_in_flight, 0);
   store_shared(in_flight_.used_index, used_index_);
   log_used_ring();

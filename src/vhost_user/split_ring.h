@@ -32,8 +32,11 @@ inline constexpr std::uint32_t kMaxWrittenSize = (1U << 31) - 1;
 // memory takes each unanswered request again, and no answered one. It does no I/O.
 //
 // QEMU does not migrate the in-flight table, and may migrate a guest while no server is connected.
-// So the used ring's next entries, which the driver does not read yet, list those requests too, up
-// to its event index. A ring with a new table takes them from there.
+// So the used ring's next entries, which the driver does not read yet, list those requests too. A
+// ring with a new table takes them from there.
+//
+// QEMU also discards the dirty log at a disconnection, and lets the migration complete. So the ring
+// is marked from the start of the logging until its stop, and a destination can detect that loss.
 class SplitRing {
  public:
   SplitRing(GuestMemory& memory, InFlightTable& in_flight, std::uint32_t size, bool has_event_index)
@@ -42,6 +45,14 @@ class SplitRing {
   // Call it first, and after each change of the memory's regions. After an error, call no other
   // function but get_used_index().
   Status locate_rings(const QueueAddresses& addresses);
+
+  // Whether the guest has migrated here without some changes that a server made to its memory. Call
+  // it before the ring is created, with the `base` that the client states. A positive result is
+  // stored in the ring, so it lasts until the driver resets the device.
+  static bool detect_lost_log(GuestMemory& memory, InFlightTable& in_flight,
+                              const QueueAddresses& addresses, std::uint16_t base);
+  // Call it before the client learns that the queue has stopped, after which it reads the log.
+  void mark_stopped();
 
   // Returns the requests that an earlier server has not answered, and then new ones if
   // `takes_new_requests`. Once the result is empty, the driver kicks for the next one.
@@ -62,6 +73,9 @@ class SplitRing {
   using HeadSet = std::bitset<kMaxQueueSize>;
 
   void recover_requests();
+  void store_header();
+  void store_list_end();
+  [[nodiscard]] std::uint16_t load_list_length() const;
   HeadSet read_table();
   HeadSet read_used_ring();
   void add_in_flight(std::uint16_t head);
@@ -76,7 +90,8 @@ class SplitRing {
   const bool has_event_index_;
 
   std::span<Descriptor> descriptors_;
-  // Each has its flags, its index, its entries, and the other side's event index.
+  // Each has its flags, its index, its entries, and the other side's event index if that feature is
+  // negotiated. Otherwise that memory may belong to something else.
   std::span<std::uint16_t> available_;
   std::span<std::uint16_t> used_;
   std::optional<std::uint64_t> used_log_address_;
@@ -84,6 +99,7 @@ class SplitRing {
   std::uint16_t available_index_ = 0;  // Of the next new request.
   std::uint16_t used_index_ = 0;
   std::uint16_t checked_used_index_ = 0;
+  bool has_lost_log_ = false;
   std::vector<std::uint16_t> inherited_heads_;
   // A private copy of the used ring's list, in both directions.
   std::vector<std::uint16_t> heads_by_index_;

@@ -93,6 +93,7 @@ class VhostUserDisk:
         self.queues = [Queue(self.memory, index) for index in range(queue_count)]
         self.queue_cycle = itertools.cycle(self.queues)
         self.in_flight: tuple[bytes, list[int]] | None = None
+        self.log: mmap.mmap | None = None  # During a migration, each start replaces it.
         self.socket = self.back_channel = socket.socket(socket.AF_UNIX)
         try:
             self.connect()
@@ -139,7 +140,8 @@ class VhostUserDisk:
         self.start_queues()
 
     def start_queues(self) -> None:
-        self.call(Message.SET_FEATURES, struct.pack("<Q", FEATURES))
+        is_logged = self.log is not None
+        self.call(Message.SET_FEATURES, struct.pack("<Q", FEATURES | is_logged * LOG_FEATURE))
         if self.tracks_requests and not self.in_flight:
             self.send_message(Message.GET_INFLIGHT_FD,
                               struct.pack("<QQHH4x", 0, 0, len(self.queues), QUEUE_SIZE))
@@ -150,10 +152,36 @@ class VhostUserDisk:
         for queue in self.queues:
             self.call(Message.SET_VRING_NUM, struct.pack("<II", queue.index, QUEUE_SIZE))
             self.call(Message.SET_VRING_BASE, struct.pack("<II", queue.index, queue.used[1]))
-            self.send_addresses(queue, is_logged=False)
+            self.send_addresses(queue, is_logged)
             self.call(Message.SET_VRING_KICK, struct.pack("<Q", queue.index), [queue.kick])
             self.call(Message.SET_VRING_CALL, struct.pack("<Q", queue.index), [queue.call])
             self.call(Message.SET_VRING_ENABLE, struct.pack("<II", queue.index, 1))
+        if is_logged:
+            self.send_log()
+
+    def stop_queues(self) -> None:
+        for queue in self.queues:
+            self.call(Message.GET_VRING_BASE, struct.pack("<II", queue.index, 0))
+
+    def drop_in_flight_file(self) -> None:
+        """QEMU keeps it neither through a migration nor through a reset of the device."""
+        if self.in_flight:
+            os.close(self.in_flight[1][0])
+        self.in_flight = None
+
+    def finish_migration(self) -> None:
+        """Continues as the destination's hypervisor, with the same memory and agent."""
+        self.log = None
+        self.drop_in_flight_file()
+        self.connect()
+
+    def reset_device(self) -> None:
+        self.stop_queues()
+        self.drop_in_flight_file()
+        for queue in self.queues:
+            self.memory[queue.address:queue.address + 3 * PAGE_SIZE] = bytes(3 * PAGE_SIZE)
+            queue.used_index = 0
+        self.start_queues()
 
     def send_memory_table(self) -> None:
         """The boundary between the two regions is within the data of the first request."""
@@ -168,16 +196,21 @@ class VhostUserDisk:
             "<IIQQQQ", queue.index, is_logged, start, start + 2 * PAGE_SIZE, start + PAGE_SIZE,
             queue.address + 2 * PAGE_SIZE))
 
-    def start_logging(self) -> mmap.mmap:
+    def send_log(self) -> mmap.mmap:
         """Returns the log, which has a bit for each page."""
         size = len(self.memory) // PAGE_SIZE // 8 + 1
         with open(os.memfd_create("log"), "r+b") as file:
             file.truncate(size)
             self.call(Message.SET_LOG_BASE, struct.pack("<QQ", size, 0), [file.fileno()])
-            self.call(Message.SET_FEATURES, struct.pack("<Q", FEATURES | LOG_FEATURE))
-            for queue in self.queues:
-                self.send_addresses(queue, is_logged=True)
-            return mmap.mmap(file.fileno(), 0)
+            self.log = mmap.mmap(file.fileno(), 0)
+        return self.log
+
+    def start_logging(self) -> mmap.mmap:
+        log = self.send_log()
+        self.call(Message.SET_FEATURES, struct.pack("<Q", FEATURES | LOG_FEATURE))
+        for queue in self.queues:
+            self.send_addresses(queue, is_logged=True)
+        return log
 
     def get_size(self) -> int:
         reply = self.call(Message.GET_CONFIG, struct.pack("<III8x", 0, 8, 0))

@@ -165,6 +165,65 @@ def test_log_has_each_changed_page_also_after_an_upgrade(cluster, open_disk):
         cluster.restart_processes("agent-1")
 
 
+def restart_crashed_agent(cluster):
+    cluster.kill_processes("agent-1")
+    cluster.start_processes("agent-1")
+
+
+def test_agent_that_returns_during_a_migration_logs_every_page(cluster, open_disk):
+    disk = open_disk(cluster)
+    disk.write_range(b"o" * BLOCK)
+    disk.start_logging()
+    restart_crashed_agent(cluster)
+    disk.connect()
+    assert int.from_bytes(disk.log[:], "little") == (1 << len(disk.memory) // PAGE_SIZE) - 1
+    disk.write_range(b"s" * BLOCK)
+    disk.stop_queues()
+    disk.finish_migration()
+    disk.write_range(b"d" * BLOCK)
+
+
+def test_guest_whose_migration_ended_without_its_agent_cannot_write_until_a_reset(
+        cluster, open_disk):
+    disk = open_disk(cluster)
+    disk.write_range(b"o" * BLOCK)
+    disk.start_logging()
+    # Only the last queue shows that the log was lost.
+    disk.call(Message.GET_VRING_BASE, struct.pack("<II", 0, 0))
+    restart_crashed_agent(cluster)
+    disk.finish_migration()
+
+    def check_writes_fail():
+        for _ in disk.queues:
+            request = disk.start_request(Command.WRITE, data=b"n" * BLOCK)
+            assert disk.wait_for_answer(request) == IO_ERROR
+
+    check_writes_fail()
+    restart_crashed_agent(cluster)
+    disk.connect()
+    check_writes_fail()
+    disk.start_logging()
+    disk.stop_queues()
+    disk.finish_migration()
+    check_writes_fail()
+    disk.reset_device()
+    assert disk.read_range(BLOCK) == b"o" * BLOCK
+    disk.write_range(b"n" * BLOCK)
+
+
+def test_agent_that_returns_after_a_cancelled_migration_permits_the_next(cluster, open_disk):
+    disk = open_disk(cluster)
+    disk.write_range(b"o" * BLOCK)
+    disk.start_logging()
+    restart_crashed_agent(cluster)
+    disk.log = None
+    disk.connect()
+    disk.write_range(b"s" * BLOCK)
+    restart_crashed_agent(cluster)
+    disk.finish_migration()
+    disk.write_range(b"d" * BLOCK)
+
+
 @with_each_layout
 def test_resize_is_announced_to_an_idle_and_to_a_reconnected_client(cluster, open_disk, layout):
     disk = open_disk(cluster, layout=layout)

@@ -70,6 +70,27 @@ TEST_F(SplitRingTest, InterruptFollowsTheEventIndexAcrossItsWrap) {
   EXPECT_EQ(get_value<std::uint16_t>(kAddresses.used + 4 + 8 * kQueueSize), 1);
 }
 
+TEST_F(SplitRingTest, MemoryAfterTheRingIsNotTouchedWithoutTheEventIndex) {
+  auto& next_field = get_value<std::uint16_t>(kAddresses.used + 4 + 8 * kQueueSize) = 256;
+  SplitRing ring = create_ring();
+  publish_head(3);
+  ASSERT_TRUE(ring.take_request(true)->has_value());
+  EXPECT_EQ(get_value<std::uint16_t>(kAddresses.used) & 1, 0);  // The driver still kicks.
+  ring.answer_request(3, 1);
+  EXPECT_EQ(next_field, 256);
+  EXPECT_EQ(get_value<std::uint16_t>(kAddresses.used), 0);
+}
+
+TEST_F(SplitRingTest, UsedIndexBehindTheBaseShowsALostLogOnlyWithANewTable) {
+  std::ignore = create_ring();
+  EXPECT_FALSE(SplitRing::detect_lost_log(memory, *in_flight, kAddresses, /*base=*/5));
+  *in_flight = {};
+  EXPECT_FALSE(SplitRing::detect_lost_log(memory, *in_flight, kAddresses, /*base=*/0));
+  EXPECT_TRUE(SplitRing::detect_lost_log(memory, *in_flight, kAddresses, /*base=*/5));
+  create_ring().mark_stopped();
+  EXPECT_TRUE(SplitRing::detect_lost_log(memory, *in_flight, kAddresses, /*base=*/0));
+}
+
 TEST_F(SplitRingTest, RequestMayDivideItsBytesAmongBuffersInAnyWay) {
   get_value<virtio_blk_outhdr>(kDataAddress) = {.type = VIRTIO_BLK_T_OUT, .sector = 3};
   get_bytes()[kDataAddress + kRequestHeaderSize + 511] = 7;
@@ -127,7 +148,8 @@ RC_GTEST_PROP(SplitRingProperty, EachRequestIsAnsweredOnceThroughCrashes,
 }
 
 // Returns the requests that a new ring on a copy of `guest` has answered or takes.
-std::multiset<std::uint16_t> list_recovered_heads(FakeGuest& guest, const InFlightTable& table) {
+std::multiset<std::uint16_t> list_recovered_heads(FakeGuest& guest, const InFlightTable& table,
+                                                  bool has_event_index) {
   FakeGuest copy;
   std::ranges::copy(guest.get_bytes(), copy.get_bytes().begin());
   *copy.in_flight = table;
@@ -135,18 +157,22 @@ std::multiset<std::uint16_t> list_recovered_heads(FakeGuest& guest, const InFlig
   for (std::uint16_t index = 0; index < copy.get_used_index(); ++index) {
     heads.insert(copy.get_used_head(index));
   }
-  SplitRing ring = copy.create_ring();
+  SplitRing ring = copy.create_ring(has_event_index);
   while (const auto chain = ring.take_request(true).value()) heads.insert(chain->head);
   return heads;
 }
 
-TEST_F(SplitRingTest, CrashAtAnyInstructionLosesAndRepeatsNoRequestAlsoWithoutTheTable) {
+class SplitRingCrashTest : public testing::TestWithParam<bool>, protected FakeGuest {};
+INSTANTIATE_TEST_SUITE_P(EventIndex, SplitRingCrashTest, testing::Bool());
+
+TEST_P(SplitRingCrashTest, CrashAtAnyInstructionLosesAndRepeatsNoRequestAlsoWithoutTheTable) {
+  const bool has_event_index = GetParam();
   const auto mapping =
       memory.map_file(*create_memory_file(sizeof(InFlightTable)), {sizeof(InFlightTable)}).value();
   auto& table = *reinterpret_cast<InFlightTable*>(mapping->get_bytes().data());
   const std::multiset<std::uint16_t> heads{2, 4, 5, 7};
   for (const std::uint16_t head : heads) publish_head(head);
-  SplitRing ring(memory, table, kQueueSize, false);
+  SplitRing ring(memory, table, kQueueSize, has_event_index);
   ASSERT_TRUE(ring.locate_rings(kAddresses).ok());
   const pid_t child = ::fork();
   if (child == 0) {
@@ -164,8 +190,8 @@ TEST_F(SplitRingTest, CrashAtAnyInstructionLosesAndRepeatsNoRequestAlsoWithoutTh
     std::string state(get_bytes().begin(), get_bytes().begin() + kDataAddress);
     state.append(mapping->get_bytes().begin(), mapping->get_bytes().begin() + kDataAddress);
     if (std::exchange(checked_state, state) != state) {
-      EXPECT_EQ(list_recovered_heads(*this, table), heads);
-      EXPECT_EQ(list_recovered_heads(*this, {}), heads);
+      EXPECT_EQ(list_recovered_heads(*this, table, has_event_index), heads);
+      EXPECT_EQ(list_recovered_heads(*this, {}, has_event_index), heads);
     }
     ::ptrace(PTRACE_SINGLESTEP, child, nullptr, nullptr);
   }
