@@ -23,6 +23,6 @@
 
 **Cost.** One query for each such eviction. While no controller answers, a full file system gets no space from current standbys. A standby of a volume that the zone has no record of no longer expires, and goes only for space.
 
-**What remains.** A member's write can still take the space of a last standby, after all other copies. While its source is only silent, that standby has the rank of a healthy volume's.
+Evictions for an allocation [got the same rule later](allocations-evicted-a-last-copy.md).
 
 **Tests.** `StandbyPromotionTest` and `UnwrittenStandbyTest` have one for each case. The simulator requests the eviction before a promotion, and has the check `evicted_standby`.

@@ -206,7 +206,7 @@ bool SnapshotFetch::handle_piece(const pb::CutReply::Piece& piece, Buffer payloa
       context_.store.repair_blocks(image_, range.offset, std::move(content));
   } else if (range.length > 0 || piece.is_chunk_empty()) {
     if (!context_.space.make_room(context_.store.compute_newly_pinned_bytes(image_, chunk))) {
-      lacks_space_ = !context_.store.is_awaiting_space();
+      lacks_space_ = !context_.space.is_awaiting_space();
       return false;
     }
     if (!has_image()) return false;

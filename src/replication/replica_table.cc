@@ -61,8 +61,7 @@ Status ReplicaTable::load_replicas() {
     replica.has_proof_ = false;
     replica.is_checked_ = is_bug_injected("skip_startup_check");
     recover_snapshot_record(replica);
-    if (replica.get_consistent_prefix())
-      space_.set_volume_health(id, SpaceManager::VolumeHealth::kUnknown);
+    if (replica.get_consistent_prefix()) space_.set_volume_health(id, VolumeHealth::kUnknown);
     space_.get_pins().restore_credit(replica);
     space_.resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
@@ -140,7 +139,7 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
 // It may be the last copy, so it needs room only for its data, and waits for that.
 bool ReplicaTable::prepare_promotion(Replica& standby) {
   if (!space_.try_reserve_rows(standby.get_id())) {
-    space_.set_volume_health(standby.get_id(), SpaceManager::VolumeHealth::kUnavailable);
+    space_.set_volume_health(standby.get_id(), VolumeHealth::kUnavailable);
     return false;
   }
   // No chunk's version may exceed the last sequence number, or a later copy would miss its writes.
@@ -156,8 +155,9 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   record.set_writer_id(0);
   // A first member without a replica has acknowledged no write, unless its disk was rolled back.
   record.set_is_suspect(trust_.was_rolled_back() || config.were_replicas_created());
-  const Status status = space_.allocate(config.size_bytes(), Eviction::kAllCandidates,
-                                        [&] { return create_stored_replica(record); });
+  const Status status =
+      space_.allocate(space_.get_member_demand(config.size_bytes()), Eviction::kAllCandidates,
+                      [&] { return create_stored_replica(record); });
   if (!status.ok()) return space_.add_missing_replica(config);
   Replica& replica = index_replica(record);
   save_record(replica);

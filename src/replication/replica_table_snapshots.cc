@@ -143,7 +143,7 @@ Status ReplicaTable::create_stored_replica(pb::ReplicaRecord& record) {
       const std::uint64_t size = std::max(config.size_bytes(), store_.find_snapshot(*origin)->size);
       Status status = store_.clone_replica(*origin, id, size, encode_record(record, size),
                                            space_.get_first_head_limit(size));
-      if (status.ok() || store_.get_free_bytes() < round_up(size, kChunkSize)) return status;
+      if (status.ok() || !space_.has_free_space(space_.get_member_demand(size))) return status;
     }
     spdlog::warn("volume {}: this node cannot clone cut {:016x}, so its replica starts as stale",
                  format_volume_id(id), config.origin().cut_id());

@@ -68,8 +68,7 @@ Result<Replica*> RetainedImages::retain_replica(const Replica& replica,
   SpaceManager& space = replicas_.get_space();
   const std::uint64_t byte_count =
       pinned_bytes + get_provisioned_size(replica.get_stored().size, false);
-  if (space.compute_unreserved_bytes() < byte_count || !space.make_room(byte_count, id))
-    return make_space_error(id);
+  if (!space.make_room(byte_count, id)) return make_space_error(id);
   pb::ReplicaRecord record = replica.get_record();
   record.set_member_epoch(get_member_epoch(record, replica.is_member()));
   BULKHEAD_ASSIGN_OR_RETURN(image, create_image(id, std::move(record)));

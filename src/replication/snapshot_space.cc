@@ -33,13 +33,19 @@ void SnapshotSpace::adjust_pin_credit(Replica& replica, const pb::CreditRequest&
   get_account(replica);  // For is_low().
   const std::uint64_t needed_bytes =
       subtract_saturating(round_up(request.needed_bytes(), kChunkSize), credit_bytes);
-  if (!store_.may_pin_rows(replica.get_id()) || !make_room_for_pinning(needed_bytes)) return;
+  SpaceManager& space = replicas_.get_space();
+  if (!store_.may_pin_rows(replica.get_id()) || !make_room_for_pinning(needed_bytes) ||
+      !space.make_room_for_rows(needed_bytes)) {
+    return;
+  }
   const std::uint64_t limit = store_.get_nominal_capacity() / 100 * kExtraGrantPercent;
   const std::uint64_t extra_bytes =
       std::min({subtract_saturating(target_bytes, credit_bytes + needed_bytes),
                 subtract_saturating(limit, store_.get_pin_credit() + needed_bytes) / 2,
                 (store_.get_free_bytes() - needed_bytes) / kExtraPinCreditDivisor});
-  pins.set_credit(replica, credit_bytes + needed_bytes + round_down(extra_bytes, kChunkSize));
+  const std::uint64_t added_bytes = needed_bytes + round_down(extra_bytes, kChunkSize);
+  pins.set_credit(replica,
+                  credit_bytes + (space.has_unused_rows(added_bytes) ? added_bytes : needed_bytes));
 }
 
 void SnapshotSpace::announce_sharing(PairId id) {
@@ -150,7 +156,7 @@ std::optional<pb::SnapshotRefusal> SnapshotSpace::check_own_revert(
       own_bytes + store_.get_disk_space().other_granted_bytes > unreserved_bytes) {
     return refusal;
   }
-  if (refusal == pb::SNAPSHOT_NO_SPACE && store_.is_awaiting_space()) return std::nullopt;
+  if (refusal == pb::SNAPSHOT_NO_SPACE && is_awaiting_space()) return std::nullopt;
   return refusal;
 }
 

@@ -39,8 +39,11 @@ class SnapshotSpace {
 
   // Whether the node has `byte_count` bytes that are not set aside. It evicts caches for them.
   bool make_room(std::uint64_t byte_count) {
-    return byte_count == 0 || replicas_.get_space().make_room(byte_count + set_aside_bytes_);
+    SpaceManager& space = replicas_.get_space();
+    return byte_count == 0 ||
+           (space.make_room(byte_count + set_aside_bytes_) && space.make_room_for_rows(byte_count));
   }
+  [[nodiscard]] bool is_awaiting_space() const { return replicas_.get_space().is_awaiting_space(); }
   // False while the disk's unreserved space is low.
   [[nodiscard]] bool admits_snapshot() const;
   // Whether the node has snapshots, and so little space for them that a volume should leave.

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <tuple>
+
 #include "common/injected_bug.h"
 #include "common/saturating.h"
 #include "common/volume_id.h"
@@ -26,6 +29,20 @@ constexpr std::uint64_t kExtraCreditDivisor = 8;
 // The members that a disk has admitted beyond its limit leave this much to the others.
 constexpr std::uint64_t kEarlierMemberPercent = 1;
 constexpr Duration kLackingCreditLifetime = std::chrono::milliseconds(500);
+// Standbys leave the members' credits free, up to this part of the capacity. The reservation of a
+// whole size may never be written.
+constexpr std::uint64_t kRowMarginDivisor = 32;
+// The evidence for this many victims is requested together, so that only the first eviction waits.
+constexpr std::size_t kQueriedVictimCount = 16;
+// Longer than the interval at which a credit is requested again.
+constexpr Duration kAwaitingLifetime = std::chrono::milliseconds(250);
+
+SpaceManager::Demand compute_demand(const Reservation& current, const Reservation& next) {
+  // The provisioned bytes of an unreserved replica are exempt from the limit.
+  return {subtract_saturating(next.is_reserved ? next.get_provisioned_bytes() : 0,
+                              current.is_reserved ? current.get_provisioned_bytes() : 0),
+          subtract_saturating(next.get_committed_bytes(), current.get_committed_bytes())};
+}
 
 bool is_evictable_copy(const pb::BeginCopy& begin) {
   return begin.is_standby() &&
@@ -53,13 +70,25 @@ SpaceManager::SpaceManager(Runtime& runtime, Store& store, ReplicaTable& replica
   store_.set_eviction_handler([this] { evict_for_row(); });
   store_.set_pool_handlers(
       {.describe_evictable_space = [this] { return describe_evictable_space(); },
-       .evict_replica = [this] { return evict_one_candidate(Eviction::kStandbys); },
+       .evict_replica =
+           [this] { return evict_first_victim(list_victims(Eviction::kStandbys, PairId())); },
        .retry_allocations = [this] { retry_allocations(); }});
+}
+
+bool SpaceManager::is_last_copy(PairId id) const {
+  return healths_.get_unavailable_ids().contains(id) && needs_evidence(id);
+}
+
+bool SpaceManager::needs_evidence(PairId id) const {
+  return find_consistent_prefix(replicas_.find_replica(id)->get_record()) != nullptr &&
+         !healths_.is_confirmed(id) && !is_bug_injected("evict_without_evidence");
 }
 
 std::vector<PairId> SpaceManager::list_evictable_ids() const {
   std::vector<PairId> ids(cached_ids_.begin(), cached_ids_.end());
   ids.insert(ids.end(), standby_ids_.begin(), standby_ids_.end());
+  if (!healths_.get_unavailable_ids().empty())
+    std::erase_if(ids, [this](PairId id) { return is_last_copy(id); });
   return ids;
 }
 
@@ -77,8 +106,7 @@ std::uint64_t SpaceManager::compute_reported_bytes() const {
   return byte_count;
 }
 
-std::uint64_t SpaceManager::compute_evictable_physical_bytes() const {
-  const std::vector<PairId> ids = list_evictable_ids();
+std::uint64_t SpaceManager::compute_releasable_physical_bytes(std::span<const PairId> ids) const {
   std::uint64_t byte_count = store_.compute_releasable_bytes(ids);
   std::uint64_t provisioned_bytes = 0;
   for (const PairId id : ids) {
@@ -87,6 +115,33 @@ std::uint64_t SpaceManager::compute_evictable_physical_bytes() const {
     provisioned_bytes += stored.get_provisioned_bytes();
   }
   return subtract_saturating(byte_count, provisioned_bytes);
+}
+
+std::uint64_t SpaceManager::compute_remaining_bytes(std::span<const PairId> ids) const {
+  return store_.get_committed_bytes() - compute_releasable_physical_bytes(ids) +
+         compute_last_copy_row_bytes();
+}
+
+std::uint64_t SpaceManager::get_uncommitted_row_bytes(PairId id) const {
+  return subtract_saturating(store_.get_head_row_bytes(id),
+                             store_.find_replica(id)->get_committed_bytes());
+}
+
+std::uint64_t SpaceManager::compute_last_copy_row_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const PairId id : healths_.get_unavailable_ids())
+    byte_count += is_last_copy(id) ? get_uncommitted_row_bytes(id) : 0;
+  return byte_count;
+}
+
+std::uint64_t SpaceManager::compute_standby_row_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const PairId id : standby_ids_) byte_count += get_uncommitted_row_bytes(id);
+  for (const PairId id : cached_ids_) {
+    if (healths_.get_health(id) != VolumeHealth::kHealthy || needs_evidence(id))
+      byte_count += get_uncommitted_row_bytes(id);
+  }
+  return byte_count;
 }
 
 std::uint64_t SpaceManager::compute_unprovisioned_bytes() const {
@@ -102,11 +157,13 @@ std::uint64_t SpaceManager::compute_physical_room() const {
                              disk.other_committed_bytes + compute_committed_bytes());
 }
 
-// Without overcommitted replicas, the physical space is never the smaller one.
+// Without overcommitted replicas and last copies, the physical space is never the smaller one.
 std::uint64_t SpaceManager::compute_unreserved_bytes() const {
   if (!is_provisioning_limited_) return compute_physical_room();
   const std::uint64_t byte_count = compute_unprovisioned_bytes();
-  return store_.get_overcommitted_bytes() + store_.get_disk_space().other_overcommitted_bytes == 0
+  return store_.get_overcommitted_bytes() + store_.get_disk_space().other_overcommitted_bytes ==
+                     0 &&
+                 healths_.get_unavailable_ids().empty()
              ? byte_count
              : std::min(byte_count, compute_physical_room());
 }
@@ -130,13 +187,8 @@ std::uint64_t SpaceManager::compute_room_shortage(std::uint64_t percent) const {
 }
 
 std::uint64_t SpaceManager::compute_idle_bytes() const {
-  std::uint64_t stored_bytes = store_.get_set_aside_bytes();
-  for (const PairId id : list_evictable_ids()) {
-    if (cached_ids_.contains(id) && get_volume_health(id) == VolumeHealth::kHealthy) continue;
-    stored_bytes += subtract_saturating(store_.get_head_row_bytes(id),
-                                        store_.find_replica(id)->get_committed_bytes());
-  }
-  return subtract_saturating(store_.get_physical_free_bytes(), stored_bytes);
+  return subtract_saturating(store_.get_physical_free_bytes(),
+                             store_.get_set_aside_bytes() + compute_standby_row_bytes());
 }
 
 void SpaceManager::set_overcommit_ratio(double ratio) {
@@ -165,6 +217,15 @@ std::uint64_t SpaceManager::get_first_head_limit(std::uint64_t size) const {
   return has_credits_ && size > 2 * get_credit_floor(size) ? get_credit_floor(size) : 0;
 }
 
+SpaceManager::Demand SpaceManager::get_member_demand(std::uint64_t size) const {
+  return compute_demand({}, {.size = size, .head_limit = get_first_head_limit(size)});
+}
+
+bool SpaceManager::has_free_space(Demand demand) const {
+  return demand.provisioned_bytes <= store_.get_unprovisioned_bytes() &&
+         demand.physical_bytes <= store_.get_physical_free_bytes();
+}
+
 void SpaceManager::adjust_credit(const Replica& replica, const pb::CreditRequest& request) {
   const PairId id = replica.get_id();
   const StoredReplica& stored = replica.get_stored();
@@ -181,10 +242,11 @@ void SpaceManager::adjust_credit(const Replica& replica, const pb::CreditRequest
   if (added_bytes > room_bytes) {
     lacking_credit_bytes_ = added_bytes - room_bytes;
     credit_refused_at_ = runtime_.get_time();
+    query_last_copies();
     if (is_bug_injected("evict_member_for_credit")) delete_other_member(replicas_, id);
     return;
   }
-  if (!make_physical_room(added_bytes, id)) return;
+  if (!make_physical_room(added_bytes, id) || !make_room_for_rows(added_bytes)) return;
   // Its rows would evict standbys for writes that have not asked for them.
   const std::uint64_t extra_bytes =
       std::min({subtract_saturating(request.target_bytes(), *credit_bytes + added_bytes),
@@ -224,7 +286,8 @@ std::uint64_t SpaceManager::compute_unwritten_bytes() const {
 bool SpaceManager::make_room(std::uint64_t byte_count, PairId spared_id) {
   if (store_.request_free_bytes(byte_count)) return false;
   while (store_.get_free_bytes() < byte_count) {
-    if (!evict_for_allocation(byte_count, Eviction::kStandbys, spared_id)) return false;
+    if (!evict_for_allocation({byte_count, byte_count}, Eviction::kStandbys, spared_id))
+      return false;
   }
   return true;
 }
@@ -232,10 +295,34 @@ bool SpaceManager::make_room(std::uint64_t byte_count, PairId spared_id) {
 bool SpaceManager::make_physical_room(std::uint64_t byte_count, PairId spared_id) {
   if (store_.request_physical_bytes(byte_count)) return false;
   while (store_.get_physical_free_bytes() < byte_count) {
-    if (compute_physical_room() < byte_count ||
-        !evict_one_candidate(Eviction::kStandbys, spared_id)) {
-      return false;
+    if (!evict_for_allocation({0, byte_count}, Eviction::kStandbys, spared_id)) return false;
+  }
+  return true;
+}
+
+bool SpaceManager::has_unused_rows(std::uint64_t byte_count, std::uint64_t held_bytes) const {
+  return !has_credits_ || byte_count == 0 ||
+         store_.get_unused_bytes() >=
+             byte_count + store_.get_nominal_capacity() / kRowMarginDivisor ||
+         store_.get_physical_free_bytes() + held_bytes >= byte_count + compute_standby_row_bytes();
+}
+
+bool SpaceManager::make_room_for_rows(std::uint64_t byte_count, std::uint64_t held_bytes) {
+  while (!has_unused_rows(byte_count, held_bytes)) {
+    Victims victims = list_victims(Eviction::kStandbys, PairId());
+    if (!victims.empty() && store_.get_physical_free_bytes() + held_bytes +
+                                    compute_releasable_physical_bytes(list_evictable_ids()) >=
+                                byte_count + compute_last_copy_row_bytes()) {
+      if (!evict_first_victim(victims)) return false;
+      continue;
     }
+    // A standby that is about to be promoted is no victim, and yields only to a write.
+    const std::uint64_t kept_bytes = compute_last_copy_row_bytes();
+    if (store_.get_physical_free_bytes() + held_bytes >= byte_count + kept_bytes) return true;
+    // The pool's other shards may have the space.
+    store_.request_physical_bytes(byte_count + kept_bytes - held_bytes);
+    query_last_copies();
+    return has_unused_rows(byte_count, held_bytes);
   }
   return true;
 }
@@ -266,7 +353,8 @@ bool SpaceManager::make_room_for_write(const Replica& replica, ByteRange range, 
       std::min({pinned_bytes, pins_.get_credit(id), store_.get_pin_credit()});
   const std::uint64_t other_bytes = pinned_bytes - credited_bytes;
   if (make_room(other_bytes, id) &&
-      (uncredited_bytes == 0 || make_physical_room(other_bytes + uncredited_bytes, id))) {
+      (uncredited_bytes == 0 || make_physical_room(other_bytes + uncredited_bytes, id)) &&
+      (!replica.is_copy_target() || make_room_for_copy(replica, range, pinned_bytes))) {
     pins_.use_credit(id, credited_bytes);
     return true;
   }
@@ -274,6 +362,20 @@ bool SpaceManager::make_room_for_write(const Replica& replica, ByteRange range, 
   // space aside for them.
   return replicas_.get_snapshots().delete_partial_snapshots(id) &&
          make_room_for_write(replica, range, is_trim);
+}
+
+// Unlike a member's write, an install can be refused.
+bool SpaceManager::make_room_for_copy(const Replica& target, ByteRange range,
+                                      std::uint64_t pinned_bytes) {
+  const PairId id = target.get_id();
+  if (target.is_evictable_standby()) return true;  // See make_room_for_standby().
+  // The store would evict the target itself.
+  if (!target.get_stored().is_reserved) return make_room_for_standby();
+  std::uint64_t row_bytes =
+      round_up(range.get_end(), kChunkSize) - round_down(range.offset, kChunkSize);
+  store_.visit_head_rows(id, range, [&](std::uint64_t) { row_bytes -= kChunkSize; });
+  return make_room_for_rows(pinned_bytes + row_bytes, target.get_stored().get_committed_bytes() -
+                                                          store_.get_head_row_bytes(id));
 }
 
 // Once the disk exceeds its limit, update_provisioning_limit() lifts that for all replicas.
@@ -289,7 +391,7 @@ bool SpaceManager::retry_without_provisioning_limit(absl::FunctionRef<bool()> al
 bool SpaceManager::make_room_for_standby() {
   if (file_system_free_bytes_ < kFileSystemStandbyBytes) return false;
   while (store_.get_unused_bytes() < 2 * kChunkSize) {
-    if (!evict_one_candidate(Eviction::kCaches)) return false;
+    if (!evict_first_victim(list_victims(Eviction::kCaches, PairId()))) return false;
   }
   return true;
 }
@@ -322,18 +424,12 @@ void SpaceManager::resolve_pending_eviction(PairId id) {
 bool SpaceManager::try_reserve_replica(PairId id, Eviction eviction) {
   const StoredReplica& stored = *store_.find_replica(id);
   if (stored.is_reserved) return true;
-  const std::uint64_t added_bytes =
-      get_provisioned_size(stored.size, true) - get_provisioned_size(stored.size, false);
+  const Demand demand = compute_demand(stored, {.size = stored.size});
   promotion_times_[id] = runtime_.get_time();
   while (true) {
     const Status status = store_.set_replica_reserved(id, true);
     if (status.ok()) break;
-    // Unreserved standbys free little, so none is evicted in vain.
-    if (absl::IsUnavailable(status) ||
-        (eviction < Eviction::kAllCandidates && compute_unreserved_bytes() < added_bytes) ||
-        !evict_for_allocation(added_bytes, eviction, id)) {
-      return false;
-    }
+    if (absl::IsUnavailable(status) || !evict_for_allocation(demand, eviction, id)) return false;
   }
   promotion_times_.erase(id);
   return true;
@@ -342,10 +438,7 @@ bool SpaceManager::try_reserve_replica(PairId id, Eviction eviction) {
 bool SpaceManager::try_reserve_rows(PairId id) {
   if (store_.find_replica(id)->is_reserved) return true;
   if (!has_credits_) return try_reserve_replica(id, Eviction::kStandbys);
-  const std::uint64_t row_bytes = store_.get_head_row_bytes(id);
-  if (row_bytes > compute_physical_room() ||
-      !make_physical_room(
-          subtract_saturating(row_bytes, store_.find_replica(id)->get_committed_bytes()), id) ||
+  if (!make_physical_room(get_uncommitted_row_bytes(id), id) ||
       !store_.set_credit(id, 0, /*is_overcommitted=*/true).ok()) {
     return false;
   }
@@ -362,19 +455,18 @@ std::optional<SpaceManager::EvictionRank> SpaceManager::rank_victim(const Replic
                            runtime_.get_time() - promotion->second < kPromotionTimeout;
   Eviction kind = Eviction::kAllCandidates;
   if (!is_promoted && replica.is_evictable_standby()) kind = Eviction::kStandbys;
-  const VolumeHealth health = get_volume_health(replica.get_id());
+  const VolumeHealth health = healths_.get_health(replica.get_id());
   if (!is_promoted && replica.is_cached())
     kind = health == VolumeHealth::kHealthy ? Eviction::kCaches : Eviction::kStandbys;
   return EvictionRank(health, kind);
 }
 
-// The next to be evicted comes first.
-std::vector<std::pair<SpaceManager::EvictionRank, PairId>> SpaceManager::list_victims(
-    Eviction eviction, PairId spared_id) const {
-  std::vector<std::pair<EvictionRank, PairId>> victims;
+SpaceManager::Victims SpaceManager::list_victims(Eviction eviction, PairId spared_id) const {
+  Victims victims;
   const auto consider_replica = [&](const Replica& replica) {
     const std::optional<EvictionRank> rank = rank_victim(replica);
-    if (rank && rank->second <= eviction && replica.get_id() != spared_id)
+    if (rank && rank->second <= eviction && replica.get_id() != spared_id &&
+        !is_last_copy(replica.get_id()))
       victims.emplace_back(*rank, replica.get_id());
   };
   if (eviction == Eviction::kAllCandidates) {
@@ -382,57 +474,101 @@ std::vector<std::pair<SpaceManager::EvictionRank, PairId>> SpaceManager::list_vi
   } else {
     for (const PairId id : list_evictable_ids()) consider_replica(*replicas_.find_replica(id));
   }
-  if (!victims.empty()) std::swap(victims.front(), *std::ranges::min_element(victims));
+  sort_victims(victims);
   return victims;
+}
+
+void SpaceManager::sort_victims(Victims& victims) const {
+  const auto end =
+      victims.begin() + std::min<std::ptrdiff_t>(kQueriedVictimCount, std::ssize(victims));
+  std::partial_sort(victims.begin(), end, victims.end());
+  std::sort(victims.begin(), end, [this](const auto& left, const auto& right) {
+    return std::tuple(left.first, needs_evidence(left.second), left.second) <
+           std::tuple(right.first, needs_evidence(right.second), right.second);
+  });
 }
 
 EvictableSpace SpaceManager::describe_evictable_space() const {
   const auto victims = list_victims(Eviction::kStandbys, PairId());
   if (victims.empty()) return {};
   const auto [health, kind] = victims.front().first;
-  return {.byte_count = store_.compute_releasable_bytes(list_evictable_ids()),
+  const std::vector<PairId> ids = list_evictable_ids();
+  return {.byte_count = store_.compute_releasable_bytes(ids),
           .rank = 2U * static_cast<std::uint32_t>(health) + (kind == Eviction::kCaches ? 0U : 1U),
-          .committed_bytes = compute_evictable_physical_bytes()};
+          .committed_bytes = compute_releasable_physical_bytes(ids),
+          .kept_row_bytes = compute_last_copy_row_bytes()};
 }
 
-bool SpaceManager::evict_one_candidate(Eviction eviction, PairId spared_id) {
-  const auto victims = list_victims(eviction, spared_id);
-  return !victims.empty() && try_evict_replica(victims.front().second);
+bool SpaceManager::evict_first_victim(const Victims& victims) {
+  if (victims.empty()) return false;
+  std::vector<PairId> queried_ids;
+  for (const auto& [rank, id] :
+       std::span(victims).first(std::min(kQueriedVictimCount, victims.size()))) {
+    if (replicas_.find_replica(id)->get_consistent_prefix()) queried_ids.push_back(id);
+  }
+  healths_.request_confirmations(queried_ids);
+  const PairId victim_id = victims.front().second;
+  if (!needs_evidence(victim_id)) return try_evict_replica(victim_id);
+  if (healths_.is_awaiting_answer(victim_id))
+    awaiting_until_ = runtime_.get_time() + kAwaitingLifetime;
+  return false;
 }
 
-bool SpaceManager::evict_for_allocation(std::uint64_t byte_count, Eviction eviction,
-                                        PairId spared_id) {
-  auto victims = list_victims(eviction, spared_id);
+bool SpaceManager::evict_for_allocation(Demand demand, Eviction eviction, PairId spared_id) {
+  Victims victims = list_victims(eviction, spared_id);
+  std::vector<PairId> ids;
+  std::vector<PairId> reserved_ids;
+  for (const auto& [rank, id] : victims) {
+    ids.push_back(id);
+    if (store_.find_replica(id)->is_reserved) reserved_ids.push_back(id);
+  }
+  const DiskSpace disk = store_.get_disk_space();
+  // The rows of a last copy become its reservation.
+  const std::uint64_t own_bytes =
+      is_last_copy(spared_id) ? get_uncommitted_row_bytes(spared_id) : 0;
+  const std::uint64_t provisioned_shortage =
+      subtract_saturating(demand.provisioned_bytes, store_.get_unprovisioned_bytes());
+  if (disk.other_committed_bytes + compute_remaining_bytes(ids) + demand.physical_bytes >
+          disk.capacity_bytes + own_bytes ||
+      provisioned_shortage > store_.compute_releasable_bytes(reserved_ids)) {
+    query_last_copies();
+    return false;
+  }
   // The eviction of an unreserved replica frees only physical space.
-  if (has_credits_ && is_provisioning_limited_ && byte_count > compute_unprovisioned_bytes()) {
+  if (provisioned_shortage > 0) {
     std::erase_if(victims, [this](const auto& victim) {
       return !store_.find_replica(victim.second)->is_reserved;
     });
+    sort_victims(victims);
   }
-  if (victims.empty()) return false;
-  const PairId victim_id = std::ranges::min(victims).second;
-  if (!is_volume_available(victim_id)) {
-    std::vector<PairId> ids;
-    ids.reserve(victims.size());
-    for (const auto& [rank, id] : victims) ids.push_back(id);
-    // The disk's unreserved bytes include this shard's caches and standbys already.
-    if (compute_unreserved_bytes() + store_.compute_releasable_bytes(ids) <
-        byte_count + store_.compute_releasable_bytes(list_evictable_ids())) {
-      return false;
-    }
+  return evict_first_victim(victims);
+}
+
+void SpaceManager::query_last_copies() {
+  std::vector<PairId> ids;
+  for (const PairId id : healths_.get_unavailable_ids()) {
+    if (is_last_copy(id)) ids.push_back(id);
   }
-  return try_evict_replica(victim_id);
+  healths_.request_confirmations(ids);
 }
 
 bool SpaceManager::try_evict_replica(PairId id) {
   return replicas_.try_delete_replica(*replicas_.find_replica(id), DisposalFacts::Cause::kEviction);
 }
 
+// It cannot wait for evidence. See make_room_for_rows().
 void SpaceManager::evict_for_row() {
-  if (evict_one_candidate(Eviction::kStandbys)) return;
-  // The rows of a candidate that only waits for its reservation belong to the members too.
-  for (const auto& [rank, id] : list_victims(Eviction::kAllCandidates, PairId())) {
-    if (!store_.find_replica(id)->is_reserved && try_evict_replica(id)) return;
+  const Victims victims = list_victims(Eviction::kStandbys, PairId());
+  if (!victims.empty() && try_evict_replica(victims.front().second)) return;
+  // The rows of a candidate that only waits for its reservation belong to the members too, and so
+  // do those of a last copy in space that was granted earlier.
+  for (const bool takes_last_copy : {false, true}) {
+    for (const auto& [id, replica] : replicas_.get_replicas()) {
+      if (!replica.get_stored().is_reserved && is_last_copy(id) == takes_last_copy &&
+          try_evict_replica(id)) {
+        return;
+      }
+    }
   }
 }
 
@@ -440,7 +576,7 @@ void SpaceManager::index_replica(const Replica& replica) {
   const PairId id = replica.get_id();
   cached_ids_.erase(id);
   standby_ids_.erase(id);
-  if (!replica.is_member()) pins_.forget_replica(id);
+  replica.is_member() ? healths_.forget_volume(id) : pins_.forget_replica(id);
   if (replica.is_cached()) cached_ids_.insert(id);
   if (replica.is_evictable_standby()) standby_ids_.insert(id);
   if (replica.get_stored().is_overcommitted && overcommitted_ids_.insert(id).second &&
@@ -473,7 +609,7 @@ void SpaceManager::end_overcommitments() {
 void SpaceManager::forget_replica(PairId id) {
   if (undersized_ids_.erase(id) != 0) store_.mark_request_abandoned();
   pins_.forget_replica(id);
-  volume_healths_.erase(id);
+  healths_.forget_volume(id);
   pending_eviction_ids_.erase(id);
   cached_ids_.erase(id);
   standby_ids_.erase(id);
@@ -494,12 +630,19 @@ void SpaceManager::remove_missing_replica(const pb::VolumeConfig& config) {
   replicas_.notify_change(id);
 }
 
-Status SpaceManager::allocate(std::uint64_t byte_count, Eviction eviction,
+Status SpaceManager::allocate(Demand demand, Eviction eviction,
                               absl::FunctionRef<Status()> allocation) {
+  // The store takes the rows of an unreserved replica for free space.
+  if (compute_last_copy_row_bytes() > 0 && demand.physical_bytes > compute_physical_room()) {
+    query_last_copies();
+    return make_error(StatusCode::kResourceExhausted,
+                      "the last copy of an unavailable volume occupies the {} bytes to allocate",
+                      demand.physical_bytes);
+  }
   Status status;
   do {
     status = allocation();
-  } while (absl::IsResourceExhausted(status) && evict_for_allocation(byte_count, eviction));
+  } while (absl::IsResourceExhausted(status) && evict_for_allocation(demand, eviction));
   return status;
 }
 
@@ -508,7 +651,7 @@ Status SpaceManager::admit_copy(const pb::BeginCopy& begin) {
   // The controller is asked only about a copy without a source.
   set_volume_health(id, begin.is_standby()
                             ? VolumeHealth::kHealthy
-                            : std::min(get_volume_health(id), VolumeHealth::kDegraded));
+                            : std::min(healths_.get_health(id), VolumeHealth::kDegraded));
   // The source is a usable member. A re-mirror or a move needs the copy.
   if (!begin.is_standby()) pending_eviction_ids_.erase(id);
   resolve_pending_eviction(id);
@@ -553,7 +696,7 @@ Status SpaceManager::reserve_candidate(const pb::ReplicaRecord& record,
                         format_volume_id(id));
     }
     if (is_evictable_copy(begin)) return create_unreserved_replica(record);
-    return allocate(size, get_eviction(begin),
+    return allocate(compute_demand({}, {.size = size}), get_eviction(begin),
                     [&] { return store_.create_replica(id, size, encode_record(record)); });
   }
   if (!is_evictable_copy(begin) && !try_reserve_replica(id, get_eviction(begin))) {
@@ -606,9 +749,9 @@ Status SpaceManager::create_unreserved_replica(const pb::ReplicaRecord& record) 
   const PairId id(record.config().volume_id());
   const std::uint64_t size = record.config().size_bytes();
   const std::uint64_t initial_size = std::min(size, get_provisioned_size(size, false));
-  BULKHEAD_RETURN_IF_ERROR(allocate(initial_size, Eviction::kCaches, [&] {
-    return store_.create_replica(id, initial_size, encode_record(record));
-  }));
+  BULKHEAD_RETURN_IF_ERROR(
+      allocate(compute_demand({}, {.size = initial_size}), Eviction::kCaches,
+               [&] { return store_.create_replica(id, initial_size, encode_record(record)); }));
   store_.set_replica_reserved(id, false).IgnoreError();
   return {};
 }
@@ -651,21 +794,14 @@ std::vector<PairId> SpaceManager::list_undersized_ids() const {
   return ids;
 }
 
-SpaceManager::VolumeHealth SpaceManager::get_volume_health(PairId id) const {
-  const auto found = volume_healths_.find(id);
-  return found == volume_healths_.end() ? VolumeHealth::kHealthy : found->second;
-}
-
 void SpaceManager::set_volume_health(PairId id, VolumeHealth health) {
+  const Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr || replica->is_member()) return;
   // That decides whether a standby is listed for a promotion.
-  if ((get_volume_health(id) == VolumeHealth::kUnavailable) !=
-      (health == VolumeHealth::kUnavailable))
+  if (healths_.get_unavailable_ids().contains(id) != (health == VolumeHealth::kUnavailable))
     replicas_.notify_change(id);
-  if (health == VolumeHealth::kHealthy) {
-    volume_healths_.erase(id);
-  } else if (replicas_.find_replica(id) != nullptr) {
-    volume_healths_[id] = health;
-  }
+  if (healths_.has_open_query(id)) schedule_allocations();
+  healths_.set_health(id, health);
 }
 
 void SpaceManager::resize_replica(Replica& replica, Eviction eviction) {
@@ -686,11 +822,13 @@ void SpaceManager::resize_replica(Replica& replica, Eviction eviction) {
 
   const bool was_thin = store_.get_credit(replica.get_id()).has_value();
   const bool becomes_thin = !is_provisioning_limited_ && !replica.is_reserved_standby();
+  Reservation next = replica.get_stored();
+  if (becomes_thin && next.is_reserved) next.head_limit = next.get_committed_bytes();
+  next.size = size;
+  const Demand demand = compute_demand(replica.get_stored(), next);
   while (!store_.grow_replica(replica.get_id(), size, becomes_thin).ok()) {
-    if (!is_awaiting_space() &&
-        evict_for_allocation(size - replica.get_stored().size, eviction, replica.get_id())) {
+    if (!store_.is_awaiting_space() && evict_for_allocation(demand, eviction, replica.get_id()))
       continue;
-    }
     if (replica.is_member()) undersized_ids_.insert(replica.get_id());
     return;
   }

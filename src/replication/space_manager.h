@@ -5,11 +5,13 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "io/runtime.h"
 #include "replication/pin_ledger.h"
 #include "replication/replica.h"
+#include "replication/volume_health.h"
 #include "storage/store.h"
 
 namespace bulkhead {
@@ -23,9 +25,11 @@ class SpaceManager {
   // What an allocation may evict. Each includes the earlier ones.
   enum class Eviction { kNone, kCaches, kStandbys, kAllCandidates };
 
-  // Of a copy's volume, by the controller's last hint. The copies of later ones are evicted later.
-  // The hint is not stored, so a standby's is kUnknown after a restart.
-  enum class VolumeHealth : std::uint8_t { kHealthy, kDegraded, kUnknown, kUnavailable };
+  // What an allocation adds to each account.
+  struct Demand {
+    std::uint64_t provisioned_bytes = 0;
+    std::uint64_t physical_bytes = 0;
+  };
 
   SpaceManager(Runtime& runtime, Store& store, ReplicaTable& replicas);
 
@@ -33,21 +37,30 @@ class SpaceManager {
   [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
   // The same, with the whole sizes of overcommitted replicas. It may exceed the capacity.
   [[nodiscard]] std::uint64_t compute_reported_bytes() const;
-  // The physical space that no eviction frees: the rows and credits of members and candidates.
+  // The physical space that no eviction frees: the rows and credits of members and candidates, and
+  // the rows of last copies.
   [[nodiscard]] std::uint64_t compute_committed_bytes() const {
-    return store_.get_committed_bytes() - compute_evictable_physical_bytes();
+    return compute_remaining_bytes(list_evictable_ids());
   }
   // What no shard of the disk has reserved, in provisioned and in physical space.
   [[nodiscard]] std::uint64_t compute_unreserved_bytes() const;
   // Without credits: the reserved space that holds no data, and that standbys may use meanwhile.
   [[nodiscard]] std::uint64_t compute_unwritten_bytes() const;
-  // Whether an allocation that has just failed may succeed soon; see Store::request_free_bytes().
-  [[nodiscard]] bool is_awaiting_space() const { return store_.is_awaiting_space(); }
+  // Whether an allocation that has just failed may succeed soon, because it waits for the pool (see
+  // Store::request_free_bytes()) or for the evidence that an eviction needs.
+  [[nodiscard]] bool is_awaiting_space() const {
+    return store_.is_awaiting_space() || runtime_.get_time() < awaiting_until_;
+  }
 
   // Both return whether the store has the free bytes, and evict caches and standbys for them.
   bool make_room(std::uint64_t byte_count, PairId spared_id = PairId());
   // This one uses the member's pin credit, so the write must follow at once.
   bool make_room_for_write(const Replica& replica, ByteRange range, bool is_trim);
+  // An accepted write cannot wait for evidence, so the standbys that occupy its rows are evicted
+  // before its space is granted. The first returns whether none has to be.
+  [[nodiscard]] bool has_unused_rows(std::uint64_t byte_count, std::uint64_t held_bytes = 0) const;
+  // `held_bytes` is the committed space that the caller's replica has not written yet.
+  bool make_room_for_rows(std::uint64_t byte_count, std::uint64_t held_bytes = 0);
   // For a change of a member's block that is no write, and so must leave its credit alone.
   bool make_room_for_repair(const Replica& replica, ByteRange block);
   // For a copy that may overcommit: repeats a failed `allocation` with only the physical limit.
@@ -76,6 +89,8 @@ class SpaceManager {
   }
   // For Store::create_replica().
   [[nodiscard]] std::uint64_t get_first_head_limit(std::uint64_t size) const;
+  [[nodiscard]] Demand get_member_demand(std::uint64_t size) const;
+  [[nodiscard]] bool has_free_space(Demand demand) const;
   // Raises a member's credit as far as the disk allows, or lowers it if the request permits that.
   void adjust_credit(const Replica& replica, const pb::CreditRequest& request);
   // The physical space that members may still take, on the whole disk.
@@ -89,13 +104,14 @@ class SpaceManager {
   // records.
   [[nodiscard]] std::uint64_t get_uncredited_write_count() const { return uncredited_write_count_; }
 
+  VolumeHealthTable& get_healths() { return healths_; }
   void set_volume_health(PairId id, VolumeHealth health);
   [[nodiscard]] bool is_volume_available(PairId id) const {
-    return get_volume_health(id) <= VolumeHealth::kDegraded;
+    return healths_.get_health(id) <= VolumeHealth::kDegraded;
   }
   // Whether the replica is a standby that an operator may have to promote.
   [[nodiscard]] bool is_last_standby(const Replica& replica) const {
-    return get_volume_health(replica.get_id()) == VolumeHealth::kUnavailable &&
+    return healths_.get_health(replica.get_id()) == VolumeHealth::kUnavailable &&
            replica.is_promotable_standby();
   }
   // For each eviction that no allocation waits for. A copy with a consistent prefix may have become
@@ -123,9 +139,8 @@ class SpaceManager {
   void add_missing_replica(const pb::VolumeConfig& config);
   // Call with each config of a pair that has no replica here.
   void remove_missing_replica(const pb::VolumeConfig& config);
-  // Calls `allocation`, which needs `byte_count` bytes, and evicts copies while it lacks them.
-  Status allocate(std::uint64_t byte_count, Eviction eviction,
-                  absl::FunctionRef<Status()> allocation);
+  // Calls `allocation`, and evicts copies while it lacks its `demand`.
+  Status allocate(Demand demand, Eviction eviction, absl::FunctionRef<Status()> allocation);
   bool try_reserve_replica(PairId id, Eviction eviction);
   // The store cannot pin the rows of a standby that has no reservation.
   bool try_reserve_rows(PairId id);
@@ -147,8 +162,8 @@ class SpaceManager {
  private:
   // The order of eviction.
   using EvictionRank = std::pair<VolumeHealth, Eviction>;
+  using Victims = std::vector<std::pair<EvictionRank, PairId>>;
 
-  [[nodiscard]] VolumeHealth get_volume_health(PairId id) const;
   [[nodiscard]] std::uint64_t compute_credit_room(bool is_overcommitted) const;
   [[nodiscard]] std::uint64_t compute_room_shortage(std::uint64_t percent) const;
   // The shard's physical space that is neither committed nor stored by a standby.
@@ -157,27 +172,43 @@ class SpaceManager {
   Status reserve_candidate(const pb::ReplicaRecord& record, const pb::BeginCopy& begin);
   Status create_unreserved_replica(const pb::ReplicaRecord& record);
   Status allocate_thin_candidate(const pb::ReplicaRecord& record, std::uint64_t stored_bytes);
-  [[nodiscard]] std::uint64_t compute_evictable_physical_bytes() const;
+  // What deleting `ids` would take from Store::get_committed_bytes().
+  [[nodiscard]] std::uint64_t compute_releasable_physical_bytes(std::span<const PairId> ids) const;
+  // The physical space that would stay occupied without `ids`.
+  [[nodiscard]] std::uint64_t compute_remaining_bytes(std::span<const PairId> ids) const;
+  // What a replica stores beyond its committed bytes.
+  [[nodiscard]] std::uint64_t get_uncommitted_row_bytes(PairId id) const;
+  // The sum of that over the standbys and the cached copies, except expendable ones.
+  [[nodiscard]] std::uint64_t compute_standby_row_bytes() const;
+  [[nodiscard]] std::uint64_t compute_last_copy_row_bytes() const;
   // The sum of compute_reported_bytes() over the disk's shards.
   [[nodiscard]] std::uint64_t compute_disk_provisioned_bytes() const;
   // For the whole disk, as if all caches and standbys were evicted.
   [[nodiscard]] std::uint64_t compute_unprovisioned_bytes() const;
   // Like make_room(), without provisioned space.
   bool make_physical_room(std::uint64_t byte_count, PairId spared_id);
+  bool make_room_for_copy(const Replica& target, ByteRange range, std::uint64_t pinned_bytes);
   // Whether the replica's size can be provisioned without leaving snapshots short of space.
   [[nodiscard]] bool can_provision(std::uint64_t size) const;
   void end_overcommitments();
   void retry_allocations();
+  // Whether it has a consistent prefix of an unavailable volume. No allocation evicts it.
+  [[nodiscard]] bool is_last_copy(PairId id) const;
+  // Whether it may have become such a copy since the last answer.
+  [[nodiscard]] bool needs_evidence(PairId id) const;
   [[nodiscard]] std::vector<PairId> list_evictable_ids() const;
   [[nodiscard]] std::optional<EvictionRank> rank_victim(const Replica& replica) const;
-  [[nodiscard]] std::vector<std::pair<EvictionRank, PairId>> list_victims(Eviction eviction,
-                                                                          PairId spared_id) const;
+  // The first few are in the order of eviction.
+  [[nodiscard]] Victims list_victims(Eviction eviction, PairId spared_id) const;
+  void sort_victims(Victims& victims) const;
   [[nodiscard]] EvictableSpace describe_evictable_space() const;
   bool try_evict_replica(PairId id);
-  bool evict_one_candidate(Eviction eviction, PairId spared_id = PairId());
-  // Likewise, but keeps a copy of an unavailable volume unless `byte_count` bytes can become free.
-  bool evict_for_allocation(std::uint64_t byte_count, Eviction eviction,
-                            PairId spared_id = PairId());
+  // Returns false if there is none, or if it needs evidence, which is then requested.
+  bool evict_first_victim(const Victims& victims);
+  // Likewise, but only if evictions can make `demand` fit.
+  bool evict_for_allocation(Demand demand, Eviction eviction, PairId spared_id = PairId());
+  // Call when an allocation is refused. Their volumes may have become available.
+  void query_last_copies();
   // The store has no row left for a member's write.
   void evict_for_row();
 
@@ -185,11 +216,11 @@ class SpaceManager {
   Store& store_;
   ReplicaTable& replicas_;
   PinLedger pins_{store_, replicas_};
+  VolumeHealthTable healths_{runtime_};
   std::map<PairId, pb::VolumeConfig> missing_replicas_;
   absl::btree_set<PairId> undersized_ids_;
   absl::btree_set<PairId> cached_ids_;
-  absl::btree_set<PairId> standby_ids_;                       // The evictable ones.
-  absl::flat_hash_map<PairId, VolumeHealth> volume_healths_;  // Of replicas that are not members.
+  absl::btree_set<PairId> standby_ids_;  // The unreserved ones.
   // When each of those standbys last asked the pool for its reservation.
   absl::flat_hash_map<PairId, Time> promotion_times_;
   absl::btree_set<PairId> pending_eviction_ids_;
@@ -199,6 +230,7 @@ class SpaceManager {
   bool is_provisioning_limited_ = true;
   std::uint64_t uncredited_write_count_ = 0;
   std::uint64_t lacking_credit_bytes_ = 0;
+  Time awaiting_until_ = Time::min();
   Time credit_refused_at_ = Time::min();
   std::uint64_t file_system_free_bytes_ = UINT64_MAX;
   Timer overcommitment_timer_{runtime_};

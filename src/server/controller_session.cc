@@ -275,7 +275,7 @@ void ControllerSession::handle_update(const pb::ConfigUpdate& update) {
   if (is_new_level) state_.set_feature_level(update.feature_level());
   const bool has_new_hints = update_hints(update);
   if (remember_tombstones(update.configs()) || has_new_hints || is_new_level) save_state();
-  using enum SpaceManager::VolumeHealth;
+  using enum VolumeHealth;
   SpaceManager& space = replicas_.get_space();
   for (const pb::VolumeConfig& config : update.configs())
     space.set_volume_health(PairId(config.volume_id()), kHealthy);

@@ -86,6 +86,8 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                   }),
       former_members_(runtime, replicas_, peer_links_, describe_node().member(),
                       [this](PairId id) { controller_.query_configs({id}); }),
+      health_prober_(runtime, replicas_, peer_links_,
+                     [this](const std::vector<PairId>& ids) { controller_.query_configs(ids); }),
       repair_scheduler_(runtime, store, replicas_, repairer_),
       scrubber_(runtime, store, replicas_, repairer_, io_dispatcher_.get_scheduler(),
                 options_.scrub, std::bind_front(&CopyTarget::invalidate_blocks, &copy_target_)),
@@ -292,7 +294,7 @@ void Node::handle_mirror_message(NodeId sender, const pb::PeerMessage& message) 
     replicator_.handle_mirror_message(message);
   } else if (message.has_sync_reply() || message.has_unpaired() || message.has_expected_sync_id() ||
              message.has_is_sync_flushing()) {
-    pairs_.handle_message(sender, message);
+    if (!health_prober_.handle_reply(sender, message)) pairs_.handle_message(sender, message);
   } else if (message.has_delay_probe_ns()) {
     delay_prober_.handle_echo(sender, message.delay_probe_ns());
   } else if (message.has_write_limit_bytes_per_second()) {

@@ -14,6 +14,7 @@
 #include "recovery/snapshot_manager.h"
 #include "recovery/snapshot_source.h"
 #include "replication/former_member_poller.h"
+#include "replication/health_prober.h"
 #include "replication/pair_manager.h"
 #include "replication/replicator.h"
 #include "security/zone_identity.h"
@@ -131,6 +132,7 @@ class Node {
   PairManager pairs_;
   Replicator replicator_;
   FormerMemberPoller former_members_;
+  HealthProber health_prober_;
 
   RepairScheduler repair_scheduler_;
   Scrubber scrubber_;

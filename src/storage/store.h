@@ -206,6 +206,7 @@ struct EvictableSpace {
   std::uint64_t byte_count = 0;       // See Store::compute_releasable_bytes().
   std::optional<std::uint32_t> rank;  // Of the next victim. The disk evicts the lowest first.
   std::uint64_t committed_bytes = byte_count;  // The same in physical space.
+  std::uint64_t kept_row_bytes = 0;            // Of the unreserved replicas that are no victims.
 };
 
 // What a shard knows of its disk ("Accounting" in docs/operating/disks.md). Up to 50 ms old.
@@ -331,6 +332,8 @@ class Store {
   [[nodiscard]] virtual std::uint64_t get_committed_bytes() const = 0;
   // The rest of the physical space, from which credits come.
   [[nodiscard]] virtual std::uint64_t get_physical_free_bytes() const = 0;
+  // The rest of the provisioned space, or UINT64_MAX without the limit.
+  [[nodiscard]] virtual std::uint64_t get_unprovisioned_bytes() const = 0;
   // Like request_free_bytes(), for get_physical_free_bytes().
   virtual bool request_physical_bytes(std::uint64_t byte_count) = 0;
   // A lower bound on what deleting all of `ids` would add to get_free_bytes(). It leaves out what
@@ -398,7 +401,7 @@ class Store {
   // credit and compute_newly_pinned_bytes(). The reservation then grows by itself.
   [[nodiscard]] virtual std::uint64_t compute_uncredited_bytes(PairId id, ByteRange range,
                                                                bool is_trim) const = 0;
-  // While there are unreserved replicas, a write, trim or install that may need more than
+  // While there are unreserved replicas, a write, trim or install whose new rows exceed
   // get_unused_bytes() first calls `evict_replica`, repeatedly. That must delete some other
   // replica, so no mutation waits or fails because of them.
   virtual void set_eviction_handler(Callback evict_replica) = 0;

@@ -199,6 +199,20 @@ std::uint64_t Lineage::count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks
   return slot == kHeadSlot ? shared_count : chunks.end - chunks.first - exclusive_count;
 }
 
+std::uint64_t Lineage::count_created_rows(ImageSlot slot, ChunkRange chunks, bool is_trim) {
+  std::uint64_t count = 0;
+  const auto count_row = [&](std::uint32_t, const TopRow& top) {
+    count += top.is_exclusive ? 0 : 1;
+  };
+  if (is_trim) {
+    visit_data_chunks(chunks, count_row);
+    return count;
+  }
+  for (std::uint32_t index = chunks.first; index < chunks.end; ++index)
+    count_row(index, find_top_row(slot, index));
+  return count;
+}
+
 void Lineage::visit_head_rows(ChunkRange chunks,
                               absl::FunctionRef<void(std::uint64_t)> function) const {
   for (auto entry = rows_.lower_bound({chunks.first});

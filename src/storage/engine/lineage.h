@@ -156,6 +156,8 @@ class Lineage {
   [[nodiscard]] std::uint64_t count_revert_pinned_rows(ImageSlot source) const;
   // An upper bound on what writing or trimming `chunks` adds to them.
   [[nodiscard]] std::uint64_t count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks) const;
+  // The rows that writing `chunks` creates, or with `is_trim`, that zeroing them in the head does.
+  [[nodiscard]] std::uint64_t count_created_rows(ImageSlot slot, ChunkRange chunks, bool is_trim);
 
   // Calls `function(chunk_index)` for each of `chunks` in which the head has a row.
   void visit_head_rows(ChunkRange chunks, absl::FunctionRef<void(std::uint64_t)> function) const;

@@ -112,8 +112,9 @@ SpacePool::Usage PoolMember::describe_usage() const {
   const std::uint64_t committed_count = get_committed_count();
   const std::uint64_t used_count =
       std::max(committed_count, state_.catalog.get_lineages().get_live_row_count());
-  const std::uint64_t reserved_count =
-      committed_count - std::min(committed_count, evictable_.committed_bytes / kChunkSize);
+  const std::uint64_t reserved_count = std::min(
+      used_count, subtract_saturating(committed_count, evictable_.committed_bytes / kChunkSize) +
+                      evictable_.kept_row_bytes / kChunkSize);
   return {.committed_count = used_count,
           .evictable_count = evictable_.rank ? used_count - reserved_count : 0,
           .requested_count = requested_quota_ - std::min(requested_quota_, used_count),

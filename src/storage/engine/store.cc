@@ -154,6 +154,9 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   [[nodiscard]] std::uint64_t get_physical_free_bytes() const override {
     return catalog_.get_physical_free_bytes();
   }
+  [[nodiscard]] std::uint64_t get_unprovisioned_bytes() const override {
+    return catalog_.get_unprovisioned_bytes();
+  }
   [[nodiscard]] std::uint64_t compute_releasable_bytes(std::span<const PairId> ids) const override {
     std::int64_t byte_count = 0;
     std::vector<const Lineage*> lineages;
@@ -328,7 +331,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     // Only a trim of shared chunks creates rows.
     if (const Lineage& lineage = *catalog_.get_replica(id).lineage;
         lineage.get_images().size() > 1 || lineage.get_origin().lineage != nullptr) {
-      make_room_for_rows(range);
+      make_room_for_rows(id, range, /*is_trim=*/true);
     }
     generations_.make_room_for_blocks(0);  // It may fill the rows at its ends, if they are shared.
     submit_record({.type = RecordType::kWriteZeros,
@@ -346,7 +349,11 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
                       Sequence version) override {
     const ByteRange range{offset, content.data.size()};
     if (range.length == 0) {
-      make_room_for_rows({offset, kBlockSize});
+      // Without a version, only a chunk that has a row gets another.
+      if (version != 0 || may_pin_rows(id.pair_id) ||
+          catalog_.get_replica(id.pair_id).lineage->get_origin().lineage != nullptr) {
+        make_room_for_rows(id, {offset, kBlockSize});
+      }
       return submit_record({.type = RecordType::kFreeChunk,
                             .pair_id = id.pair_id,
                             .range = range,
@@ -369,7 +376,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   // To the log, this is a direct write that has completed at once.
   void install_chunk(ImageId id, std::uint64_t index, const StagedChunk& chunk,
                      Sequence version) override {
-    make_room_for_rows({index * kChunkSize, kChunkSize});
+    make_room_for_rows(id, {index * kChunkSize, kChunkSize});
     generations_.make_room_for_blocks(kBlocksPerChunk);
     table_.adopt_reserved_extent();
     append_record({.type = RecordType::kInstallBlocks,
@@ -693,7 +700,8 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   void submit_blocks(Record record, const Buffer& data, std::span<const std::uint64_t> bad_blocks) {
     BULKHEAD_CHECK(data.size() <= kMaxIoSize, "size={}", data.size());
     generations_.count_request();
-    if (record.may_write_directly()) make_room_for_rows(record.range);
+    if (record.may_write_directly())
+      make_room_for_rows({record.pair_id, record.snapshot_id}, record.range);
     if (record.type == RecordType::kRepairBlocks) collect_unlinked_rows(record.range);
     block_writer_.write_blocks(std::move(record), data, bad_blocks, [this](Record completed) {
       return append_record(std::move(completed));
@@ -701,9 +709,15 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
 
   // Without unreserved replicas, admission guarantees a row for every chunk.
-  void make_room_for_rows(ByteRange range) {
-    while (catalog_.has_unreserved_replica() &&
-           get_unused_bytes() < count_chunks(range) * kChunkSize) {
+  void make_room_for_rows(ImageId id, ByteRange range, bool is_trim = false) {
+    const auto lacks_rows = [&] {
+      if (get_unused_bytes() >= count_chunks(range) * kChunkSize) return false;
+      const ImageView image = catalog_.get_image(id);
+      return get_unused_bytes() <
+             image.lineage->count_created_rows(image.slot, find_chunks(range), is_trim) *
+                 kChunkSize;
+    };
+    while (lacks_rows() && catalog_.has_unreserved_replica()) {
       const std::size_t replica_count = catalog_.get_replicas().size();
       evict_replica_();
       BULKHEAD_CHECK(catalog_.get_replicas().size() < replica_count, "no replica was evicted");

@@ -454,7 +454,7 @@ TEST_F(CreditTest, StandbyOfADegradedVolumeIsEvictedLast) {
   ASSERT_TRUE(replicas.prepare_candidate(NodeId(config.primary().node_id()), begin).ok());
   replicas.cache_candidate(kVolumeId);
   ASSERT_TRUE(find_replica(2)->is_cached());
-  replicas.get_space().set_volume_health(kVolumeId, SpaceManager::VolumeHealth::kDegraded);
+  replicas.get_space().set_volume_health(kVolumeId, VolumeHealth::kDegraded);
   EXPECT_TRUE(replicas.get_space().make_room(get_store(2).get_free_bytes() + kChunkSize));
   EXPECT_NE(find_replica(2), nullptr);
   EXPECT_EQ(replicas.find_replica(kFillerId), nullptr);

@@ -171,13 +171,92 @@ TEST_F(StandbySpaceTest, ReservedStandbyOutlastsItsGrantAndYieldsToNoCopy) {
 
 TEST_F(StandbySpaceTest, CopyOfAnUnavailableVolumeIsEvictedOnlyIfThatMakesRoom) {
   complete_standby();
-  get_replicas().get_space().set_volume_health(kVolumeId, SpaceManager::VolumeHealth::kUnavailable);
+  get_replicas().set_consistent_prefix(*find_replica(2), std::nullopt);
+  get_replicas().get_space().set_volume_health(kVolumeId, VolumeHealth::kUnavailable);
   EXPECT_FALSE(get_replicas().get_space().make_room(get_store().get_capacity() + kChunkSize));
   ASSERT_NE(find_replica(2), nullptr);
   get_replicas().get_space().set_file_system_free_bytes(0);
   ASSERT_NE(find_replica(2), nullptr);
   EXPECT_TRUE(get_replicas().get_space().make_room(get_store().get_capacity()));
   EXPECT_EQ(find_replica(2), nullptr);
+}
+
+TEST_F(StandbySpaceTest, IsNotEvictedForAnAllocationThatExceedsThePhysicalSpace) {
+  complete_standby();
+  get_replicas().set_consistent_prefix(*find_replica(2), std::nullopt);
+  SpaceManager& space = get_replicas().get_space();
+  space.set_overcommit_ratio(4);
+  EXPECT_FALSE(space.make_room(get_store().get_nominal_capacity() + kChunkSize));
+  EXPECT_NE(find_replica(2), nullptr);
+}
+
+TEST_F(StandbySpaceTest, IsNotEvictedForAMemberThatExceedsTheCapacity) {
+  grant_copy(0, 2, pb::CopyGrant::MOVE, kKiB);
+  ASSERT_TRUE(write_value(volume_, {0, kMiB}, 'a'));
+  ASSERT_TRUE(world.run_until([&] { return find_replica(2) != nullptr; }, 5s));
+  pb::VolumeConfig other = config;
+  other.set_volume_id(kOtherId);
+  other.set_size_bytes(get_store().get_nominal_capacity() + kChunkSize);
+  other.mutable_primary()->set_node_id(get_store().get_node_id());
+  get_replicas().apply_config(other, ReplicaTable::ConfigSource::kController);
+  EXPECT_NE(get_replicas().get_space().find_missing_replica(kOtherId), nullptr);
+  EXPECT_NE(find_replica(2), nullptr);
+}
+
+// Node 2 also holds a member that takes its whole capacity, and asks for one chunk at a time.
+class LastCopyTest : public StandbySpaceTest {
+ protected:
+  void SetUp() override {
+    complete_standby();
+    add_other_member(/*unprovisioned_bytes=*/0);
+    ASSERT_TRUE(find_replica(2)->is_promotable_standby());
+    world.run_for(5s);
+  }
+
+  // Returns whether the member has been written in full.
+  bool write_credited_chunks(Duration timeout) {
+    const Replica& member = *get_replicas().find_replica(kOtherId);
+    pb::CreditRequest request;
+    request.set_needed_bytes(kChunkSize);
+    const Time deadline = servers[2].process->get_time() + timeout;
+    while (get_store().get_head_row_bytes(kOtherId) < member.get_stored().size) {
+      get_replicas().get_space().adjust_credit(member, request);
+      if (get_store().get_credit(kOtherId) != 0) {
+        get_store().write(kOtherId, get_store().get_head_row_bytes(kOtherId),
+                          Buffer::copy_from(std::string(kBlockSize, 'b')), {});
+      } else if (world.run_for(100ms); servers[2].process->get_time() > deadline) {
+        return false;
+      }
+    }
+    return true;
+  }
+};
+
+TEST_F(LastCopyTest, OutlastsAnotherVolumesWritesUntilAMemberReturns) {
+  for (const std::size_t index : {0, 1}) kill_server(index);
+  queried_health = pb::Volume::UNAVAILABLE;
+  world.run_for(5s);
+  EXPECT_FALSE(write_credited_chunks(5s));
+  ASSERT_NE(find_replica(2), nullptr);
+  EXPECT_GT(get_replicas().get_space().get_lacking_credit_bytes(), 0);
+  EXPECT_EQ(servers[2].report.thin_room_bytes(), 0);
+  queried_health = pb::Volume::DEGRADED;
+  EXPECT_TRUE(write_credited_chunks(5s));
+  EXPECT_EQ(find_replica(2), nullptr);
+}
+
+TEST_F(LastCopyTest, OutlastsAnotherVolumesWritesWhileTheMembersAndTheControllerAreSilent) {
+  for (const std::size_t index : {0, 1}) servers[index].process->pause();
+  EXPECT_FALSE(write_credited_chunks(10s));
+  EXPECT_NE(find_replica(2), nullptr);
+}
+
+TEST_F(LastCopyTest, MembersAnswerPermitsTheEvictionWithoutAController) {
+  get_controller().pause();
+  kill_server(0);
+  EXPECT_TRUE(write_credited_chunks(1s));
+  EXPECT_EQ(find_replica(2), nullptr);
+  EXPECT_TRUE(find_replica(1)->is_intact());
 }
 
 TEST_F(StandbySpaceTest, CachedCopyOfAnUnavailableVolumeYieldsToNoStandby) {
@@ -190,10 +269,10 @@ TEST_F(StandbySpaceTest, CachedCopyOfAnUnavailableVolumeYieldsToNoStandby) {
     get_store().write(kOtherId, offset, Buffer::copy_from(std::string(kBlockSize, 'b')), {});
   }
   SpaceManager& space = get_replicas().get_space();
-  space.set_volume_health(kVolumeId, SpaceManager::VolumeHealth::kUnavailable);
+  space.set_volume_health(kVolumeId, VolumeHealth::kUnavailable);
   EXPECT_FALSE(space.make_room_for_standby());
   ASSERT_NE(find_replica(2), nullptr);
-  space.set_volume_health(kVolumeId, SpaceManager::VolumeHealth::kHealthy);
+  space.set_volume_health(kVolumeId, VolumeHealth::kHealthy);
   EXPECT_TRUE(space.make_room_for_standby());
 }
 

@@ -59,6 +59,24 @@ TEST_F(UnreservedReplicaTest, OnlyAnOriginIsUnreservedWithASnapshot) {
   EXPECT_EQ(store->get_provisioned_bytes(), 4 * kChunkSize);
 }
 
+TEST_F(UnreservedReplicaTest, IsEvictedOnlyForTheRowsThatAMutationCreates) {
+  SimulatedStore store(kChunkCount * kChunkSize);
+  create_replicas(store);
+  store->set_eviction_handler([&] { store->delete_replica(kStandbyId); });
+  for (const std::uint64_t index : {0, 1}) store.write(kMemberId, index * kChunkSize, {1});
+  ASSERT_TRUE(store->set_credit(kMemberId, 4 * kChunkSize, /*is_overcommitted=*/false).ok());
+  ASSERT_TRUE(store->create_snapshot({kMemberId, SnapshotId(1)}, "").ok());
+  for (std::uint64_t index = 0; index < kReplicaChunkCount; ++index)
+    store.write(kStandbyId, index * kChunkSize, {2});
+  store->write_zeros(kMemberId, {kChunkSize, (kReplicaChunkCount - 1) * kChunkSize});
+  store.write(kMemberId, 2 * kChunkSize, {3});
+  ASSERT_EQ(store->get_unused_bytes(), 0);
+  store.write(kMemberId, 2 * kChunkSize, {4});
+  EXPECT_NE(store->find_replica(kStandbyId), nullptr);
+  store->write_zeros(kMemberId, {0, kChunkSize});
+  EXPECT_EQ(store->find_replica(kStandbyId), nullptr);
+}
+
 TEST_F(UnreservedReplicaTest, IsEvictedOnlyWhenAWriteLacksSpaceAlsoAcrossPowerLosses) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
