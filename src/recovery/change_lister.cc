@@ -32,7 +32,7 @@ void ChangeLister::list_page(std::uint64_t chunk_limit, Callback on_listed) {
 }
 
 void ChangeLister::add_page(const ChangePage& page, std::uint64_t chunk_limit, std::uint64_t size) {
-  // The page of a replica that has been resized meanwhile is unspecified, and is listed again.
+  // The page of a replica that has been resized meanwhile is listed again.
   const StoredReplica* stored = store_.find_replica(pair_id_);
   if (stored == nullptr || stored->size != size) return;
   const std::size_t count_limit = output_.get_chunk_count() + chunk_limit;

@@ -149,7 +149,8 @@ struct Change {
 
 struct ChangePage {
   std::vector<Change> changes;  // In order and disjoint. May be empty although more follow.
-  // The page describes the requested range up to this offset, and the next one begins there.
+  // The page describes the requested range up to this offset, and the next one begins there. It is
+  // the start of the range if the request has become invalid, as by an image's deletion.
   std::uint64_t end_offset = 0;
 };
 

@@ -534,7 +534,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     list_later(
         id, Sequence(), range, std::move(completion), [this, other_id, range](ImageView image) {
           const ImageView other = catalog_.find_image(other_id);
-          return other.lineage == nullptr ? ChangePage{.end_offset = range.get_end()}
+          return other.lineage == nullptr ? ChangePage{.end_offset = range.offset}
                                           : list_image_differences(table_, image, other, range);
         });
   }
@@ -606,7 +606,7 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
                       callbacks_.wrap([=, this, completion = std::move(completion)]() mutable {
                         completion(catalog_.validate_listing(id, base, range).ok()
                                        ? list_page(catalog_.get_image(id))
-                                       : ChangePage{.end_offset = range.get_end()});
+                                       : ChangePage{.end_offset = range.offset});
                       }));
   }
 

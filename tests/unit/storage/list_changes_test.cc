@@ -120,6 +120,22 @@ TEST_F(ListChangesTest, InstalledTrimReplacesTheChunkAndItsVersion) {
   }
 }
 
+// An empty page that reached the end of the range would state that nothing has changed.
+TEST_F(ListChangesTest, RequestThatBecomesInvalidDescribesNothing) {
+  const ImageId snapshot(kPair, SnapshotId(1));
+  const ByteRange range{kChunkSize, kChunkSize};
+  ASSERT_TRUE(store_->create_snapshot(snapshot, "").ok());
+  store_.write(kPair, range.offset, Tags(1, 1));
+  std::vector<std::uint64_t> end_offsets;
+  const auto on_page = [&](const ChangePage& page) { end_offsets.push_back(page.end_offset); };
+  store_->list_differences(kPair, snapshot, range, on_page);
+  store_->list_changes(kPair, Sequence(1), range, on_page);
+  store_->delete_snapshot(snapshot);
+  store_->reset_sequence(kPair, Sequence(5), Sequence(5));
+  store_.run_until_idle();
+  EXPECT_EQ(end_offsets, std::vector(2, range.offset));
+}
+
 TEST_F(ListChangesTest, CopyCannotListFromBeforeTheTrimsThatItHasReceived) {
   store_->reset_sequence(kPair, Sequence(12), Sequence(9));
   EXPECT_EQ(store_->find_replica(kPair)->oldest_listable_sequence, 9);
