@@ -237,6 +237,7 @@ bool CopySource::is_attempt_outdated(const Replica& replica) const {
   // A standby begins again as a candidate, so that it reserves its size before the seal.
   const bool is_standby = grant_.purpose() == pb::CopyGrant::STANDBY;
   return has_lost_race || is_seal_stranded || replica.get_stored().size != begun_size_ ||
+         get_reserved_size(replica.get_config()) != begun_volume_size_ ||
          replica.get_stored().revert_sequence != begun_revert_sequence_ ||
          (is_standby != is_begun_as_standby_ && state_ < State::kSealing) ||
          (is_begun_as_standby_ &&
@@ -319,6 +320,7 @@ void CopySource::begin_copy(Replica& replica) {
   if (now < retry_at_) return schedule_step(retry_at_ - now);
   copy_id_ = context_.runtime.get_random();
   begun_size_ = replica.get_stored().size;
+  begun_volume_size_ = get_reserved_size(replica.get_config());
   begun_revert_sequence_ = replica.get_stored().revert_sequence;
   is_begun_as_standby_ = grant_.purpose() == pb::CopyGrant::STANDBY;
   begun_standby_rule_ = replica.get_config().placement_rules().standby();

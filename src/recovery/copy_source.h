@@ -137,6 +137,7 @@ class CopySource {
   Time retry_at_ = Time::min();
   std::uint64_t copy_id_ = 0;
   std::uint64_t begun_size_ = 0;
+  std::uint64_t begun_volume_size_ = 0;  // After a cancelled resize, the replica may be larger.
   Sequence begun_revert_sequence_;
   bool is_begun_as_standby_ = false;
   pb::PlacementRules::Standby begun_standby_rule_{};
