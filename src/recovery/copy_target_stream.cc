@@ -1,5 +1,6 @@
 // How CopyTarget applies the batches of a stream ("Streams" in docs/internals/copies.md).
 
+#include "common/injected_bug.h"
 #include "recovery/copy_target.h"
 
 namespace bulkhead {
@@ -58,8 +59,10 @@ bool CopyTarget::install_batch(Replica& replica, CopyInbox::Entry& entry) {
     payload.remove_prefix(range.length);
   }
 
-  record_progress(replica, data);
-  if (data.progress().sequence() >= batch.pass_version()) {
+  // Until then it lacks the superseded blocks, although a source of release 0.5.0 states progress.
+  const bool is_whole = data.progress().sequence() >= batch.pass_version();
+  if (is_whole || is_bug_injected("watermark_passes_omitted")) record_progress(replica, data);
+  if (is_whole) {
     pb::ConsistentPrefix prefix;
     prefix.set_sequence(data.progress().sequence());
     prefix.set_max_sequence(std::max(

@@ -113,7 +113,9 @@ StandbyStream::Entry StandbyStream::pop_entry(std::uint64_t size_limit) {
   return entry;
 }
 
-// The last pass may have sent the later content, which may be the last intact copy by now.
+// The last pass may have sent the later content, which may be the last intact copy by now. Only a
+// write supersedes: a trim that finds no data gets no version, on a member or on the standby, so
+// nothing would show the change that it has replaced.
 void StandbyStream::remove_superseded_blocks() {
   absl::btree_map<std::uint64_t, std::uint64_t> later_ends;  // Disjoint ranges, by their offset.
   std::deque<Entry> kept;
@@ -134,13 +136,15 @@ void StandbyStream::remove_superseded_blocks() {
     std::uint64_t merged_start = start;
     auto later = later_ends.upper_bound(start);
     if (later != later_ends.begin() && std::prev(later)->second > start) --later;
-    for (; later != later_ends.end() && later->first < entry->range.get_end();
-         later = later_ends.erase(later)) {
+    const auto first_overlap = later;
+    for (; later != later_ends.end() && later->first < entry->range.get_end(); ++later) {
       keep_part(start, later->first);
       merged_start = std::min(merged_start, later->first);
       start = later->second;
     }
     keep_part(start, entry->range.get_end());
+    if (entry->data.empty() && !is_bug_injected("trim_supersedes")) continue;
+    later_ends.erase(first_overlap, later);
     later_ends[merged_start] = std::max(start, entry->range.get_end());
   }
   entries_ = std::move(kept);
@@ -248,7 +252,8 @@ std::optional<ChunkSender::Piece> StandbyStream::take_batch(std::uint64_t size_l
   batch.set_unix_time_ms(to_milliseconds(runtime_.get_wall_time().time_since_epoch() - lag));
   // Before `pass_version_`, the standby lacks the superseded blocks. A source with an old disk may
   // lack the writes that replace them, and would send nothing up to the watermark.
-  sender_.set_progress({.sequence = position >= pass_version_ ? position : Sequence()}, piece);
+  const bool is_whole = position >= pass_version_ || is_bug_injected("watermark_passes_omitted");
+  sender_.set_progress({.sequence = is_whole ? position : Sequence()}, piece);
   return piece;
 }
 

@@ -72,7 +72,8 @@ class StandbyStream final : public WriteObserver {
   void push_entry(Sequence sequence, ByteRange range, Buffer data);
   // Removes at most `size_limit` bytes of data from the first entry, and returns them.
   Entry pop_entry(std::uint64_t size_limit);
-  // Removes from the writes up to `pass_version_` the blocks that a later one of them replaces.
+  // Removes from the writes up to `pass_version_` the blocks that a later one of them replaces
+  // with a payload.
   void remove_superseded_blocks();
   void update_pool_rate();
   // Reports the start of a lag, which no later write may follow.

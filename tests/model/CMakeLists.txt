@@ -101,7 +101,14 @@ add_model_test(stream two_faults holds MAX_FAULT_COUNT=2)
 add_model_controls(stream BUGS PASS_VOUCHES_FOR_QUEUE PASS_HIDES_QUEUED_TRIM VOUCH_FOR_OMITTED
                    EARLY_PREFIX SEND_BESIDE_PASS SEND_UNCOMMITTED DROP_QUEUE PASS_KEEPS_PREFIX
                    IGNORE_REVERT SKIP_LOST_BATCH PROMOTE_AS_LISTED REPLAY_OLD_BLOCKS
-                   IGNORE_PASS_VERSION)
+                   IGNORE_PASS_VERSION OMIT_TRIMMED_WRITE)
+add_model_controls(stream MACROS HAS_OLD_DISK=0 HAS_LATER_DELTA=0 BUGS OMIT_REPEATED_TRIM)
+add_model_controls(stream MACROS HAS_OLD_DISK=0 HAS_LATER_DELTA=0 MAX_FAULT_COUNT=0
+                   BUGS VOUCH_FOR_REPEATED_TRIM)
+
+add_model_test(catch_up zeros_as_trims holds)
+add_model_test(catch_up traceless_write_witness fails WITNESS=1)
+add_model_controls(catch_up BUGS WATERMARK_AT_LAST_WRITE IGNORE_OWN_CHANGES)
 
 add_model_test(standby deletions holds)
 add_model_test(standby eviction_witness fails WITNESS=1)

@@ -46,6 +46,9 @@ add_unit_bug_test(skip_startup_check server
                   NodeTest.OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers)
 add_unit_bug_test(standby_keeps_first_config server
                   CopyConfigTest.StreamingStandbyStoresEachConfigAndKeepsItsPrefix)
+add_unit_bug_test(trim_supersedes server LastPassTest.PassSendsARepeatedTrimAfterAnOverflow)
+add_unit_bug_test(watermark_passes_omitted server
+                  StandbyStreamTest.WatermarkPassesNoWriteThatWasOmittedForALaterOne)
 add_unit_bug_test(trust_damaged_log server
                   UnverifiedReplicaTest.NeitherServesNorIsCopiedUntilItsPeerReturns)
 add_unit_bug_test(catch_up_reads_trim server CreditTest.CatchUpSendsATrimAsZerosAlsoAfterARestart)

@@ -215,6 +215,78 @@ TEST_F(StandbyStreamTest, WatermarkPassesNoWriteThatWasOmittedForALaterOne) {
   EXPECT_TRUE(read_replica(2) == read_replica(0));
 }
 
+// The last pass has sent the first chunks and runs for two more seconds, while the stream queues.
+class LastPassTest : public StandbyStreamTest {
+ public:
+  static constexpr ByteRange kLongRange{0, kMaxIoSize + kChunkSize};
+
+  void begin_last_pass() {
+    grant_copy(0, 2, pb::CopyGrant::STANDBY, kMiB);
+    BULKHEAD_CHECK(world.run_until(
+        [&] {
+          return find_replica(2) != nullptr &&
+                 find_replica(2)->get_watermarks().get_end_index() * kChunkSize >= 2 * kMiB;
+        },
+        30s));
+  }
+  void wait_until_sending() {
+    BULKHEAD_CHECK(
+        world.run_until([&] { return get_copies().get_streams().get_sent_bytes() > 0; }, 30s));
+  }
+};
+
+// The second trim finds no data, so no member lists it.
+TEST_F(LastPassTest, SurvivorSendsARepeatedTrimThatTheStreamHasNotFinished) {
+  begin_last_pass();
+  trim_range({0, kChunkSize});
+  ASSERT_TRUE(write_value(*volume, {3 * kMiB, kMiB}, 'b'));
+  trim_range({0, kChunkSize});
+  wait_until_sending();
+  world.run_for(100ms);
+  ASSERT_FALSE(get_prefix());
+  kill_server(0);
+  clear_grants();
+  replace_peer(1, 2);
+}
+
+TEST_F(LastPassTest, PassSendsARepeatedTrimAfterAnOverflow) {
+  stream_memory_limit = 2 * kMiB;
+  kill_server(0);
+  start_server(0);
+  ASSERT_TRUE(write_value(*volume, {0, kBlockSize}, 'a'));
+  begin_last_pass();
+  trim_range(kLongRange);
+  ASSERT_TRUE(write_value(*volume, {3 * kMiB, kMiB}, 'b'));
+  trim_range(kLongRange);
+  wait_until_sending();
+  ASSERT_TRUE(write_value(*volume, {2 * kMiB, 2 * kMiB}, 'c'));
+  ASSERT_GT(get_copies().get_streams().get_overflow_count(), 0);
+  ASSERT_TRUE(wait_until_current());
+  EXPECT_TRUE(read_replica(2) == read_replica(0));
+}
+
+// An old disk may hold the write without the trim.
+TEST_F(LastPassTest, StandbyListsAWriteThatWasTrimmedAgain) {
+  // In an empty chunk, and beside other data.
+  const std::array<ByteRange, 2> ranges{{{0, kChunkSize}, {kChunkSize, kBlockSize}}};
+  for (const ByteRange range : ranges) trim_range(range);
+  begin_last_pass();
+  for (const ByteRange range : ranges) ASSERT_TRUE(write_value(*volume, range, 'b'));
+  const Sequence base = find_replica(0)->get_stored().last_sequence;
+  for (const ByteRange range : ranges) trim_range(range);
+  ASSERT_TRUE(wait_until_current());
+  std::vector<ByteRange> listed_ranges;
+  get_store(2).list_changes(kVolumeId, base, {0, kVolumeSize}, [&](const ChangePage& page) {
+    for (const Change& change : page.changes) listed_ranges.push_back(change.range);
+  });
+  world.run_for(1s);
+  for (const ByteRange range : ranges) {
+    EXPECT_TRUE(std::ranges::any_of(listed_ranges, [&](ByteRange listed_range) {
+      return listed_range.overlaps(range);
+    })) << range.offset;
+  }
+}
+
 TEST_F(StandbyStreamTest, PassEndsThePrefixUntilTheNextStream) {
   start_standby();
   clear_grants();
