@@ -88,6 +88,7 @@ Result<Etcd::RangeReply> EtcdCluster::read_range_for(HostId client, Etcd::RangeR
 Result<Etcd::TransactionReply> EtcdCluster::commit(const Etcd::Transaction& transaction) {
   ++request_count_;
   BULKHEAD_RETURN_IF_ERROR(validate_transaction(transaction));
+  ++raft_index_;
   for (const Etcd::Condition& condition : transaction.conditions) {
     if (get_mod_revision(condition.key) != condition.mod_revision) {
       return Etcd::TransactionReply{false, revision_};
@@ -115,6 +116,7 @@ void EtcdCluster::compact() {
 void EtcdCluster::erase() {
   versions_by_key_.clear();
   revision_ = 1;
+  raft_index_ = 0;
   compacted_revision_ = 0;
   options_.stale_member.reset();
   ++erase_count_;
@@ -145,6 +147,12 @@ void SimEtcd::commit(Transaction transaction, Duration timeout,
         return cluster.commit(transaction);
       },
       timeout, std::move(completion));
+}
+
+void SimEtcd::read_log_position(Duration timeout,
+                                absl::AnyInvocable<void(Result<LogPosition>)> completion) {
+  call<LogPosition>([&cluster = cluster_] { return cluster.get_log_position(); }, timeout,
+                    std::move(completion));
 }
 
 template <typename Reply>

@@ -61,6 +61,9 @@ class EtcdCluster {
   void compact();
   // Becomes a new, empty cluster, which the requests in flight do not reach.
   void erase();
+  // Keeps the keys and the revision, as `etcdctl snapshot restore` does.
+  void start_new_raft_log() { raft_index_ = 0; }
+  [[nodiscard]] Etcd::LogPosition get_log_position() const { return {raft_index_, revision_}; }
   [[nodiscard]] std::uint64_t get_erase_count() const { return erase_count_; }
 
  private:
@@ -75,6 +78,7 @@ class EtcdCluster {
   Options options_;
   std::map<std::string, std::vector<Version>> versions_by_key_;
   std::int64_t revision_ = 1;
+  std::int64_t raft_index_ = 0;
   std::int64_t compacted_revision_ = 0;
   std::uint64_t request_count_ = 0;
   std::uint64_t erase_count_ = 0;
@@ -90,6 +94,8 @@ class SimEtcd final : public Etcd {
                   absl::AnyInvocable<void(Result<RangeReply>)> completion) override;
   void commit(Transaction transaction, Duration timeout,
               absl::AnyInvocable<void(Result<TransactionReply>)> completion) override;
+  void read_log_position(Duration timeout,
+                         absl::AnyInvocable<void(Result<LogPosition>)> completion) override;
 
  private:
   template <typename Reply>

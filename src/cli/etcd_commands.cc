@@ -4,6 +4,7 @@
 #include "common/config_reader.h"
 #include "common/files.h"
 #include "common/units.h"
+#include "controller/rebuild/rebuild_rules.h"
 #include "dev/polling.h"
 #include "etcd_admin/backup.h"
 #include "etcd_admin/maintenance.h"
@@ -18,6 +19,9 @@ using enum Parameter::Kind;
 
 constexpr const char* kControllerConfigPath = "/etc/bulkhead/controller/config.toml";
 constexpr const char* kMemberConfigPath = "/etc/bulkhead/etcd/etcd.yaml";
+constexpr const char* kStepsAfterRestore =
+    " Start its controllers and placement services: they collect the later changes from the "
+    "servers. Once all servers are up, run `bulkhead rebuild accept`.";
 
 struct EtcdAccess {
   std::vector<std::string> endpoints;
@@ -126,16 +130,29 @@ Result<pb::ZoneBackup> load_backup(const Arguments& arguments, const std::string
   return backup;
 }
 
+Status print_restored_settings(BlockingEtcd& etcd) {
+  BULKHEAD_ASSIGN_OR_RETURN(encryption, read_zone_encryption(etcd));
+  print_note(describe_restored_settings(encryption));
+  return {};
+}
+
 Status restore_etcd(const Arguments& arguments) {
   BULKHEAD_ASSIGN_OR_RETURN(access, read_etcd_access(arguments));
   BULKHEAD_ASSIGN_OR_RETURN(identity, load_zone_identity(access.files));
   BULKHEAD_ASSIGN_OR_RETURN(etcd, BlockingEtcd::open(access.endpoints, access.files));
   BULKHEAD_ASSIGN_OR_RETURN(backup, load_backup(arguments, etcd.get_zone()));
   BULKHEAD_RETURN_IF_ERROR(restore_backup(etcd, identity, backup));
-  return print_backup(
-      arguments, backup, "Restored",
-      " Start its controllers and placement services: they collect the later "
-      "changes from the servers. Once all servers are up, run `bulkhead rebuild accept`.");
+  BULKHEAD_RETURN_IF_ERROR(print_backup(arguments, backup, "Restored", kStepsAfterRestore));
+  return print_restored_settings(etcd);
+}
+
+Status mark_restored(const Arguments& arguments) {
+  BULKHEAD_ASSIGN_OR_RETURN(etcd, open_etcd(arguments));
+  BULKHEAD_RETURN_IF_ERROR(mark_etcd_restored(etcd));
+  BULKHEAD_RETURN_IF_ERROR(print_result(
+      arguments, {{"zone", etcd.get_zone()}},
+      fmt::format("Marked the etcd of zone {} as restored.{}\n", etcd.get_zone(), kStepsAfterRestore)));
+  return print_restored_settings(etcd);
 }
 
 Status migrate_etcd(const Arguments& arguments) {
@@ -217,6 +234,11 @@ CommandList list_etcd_commands() {
         {"--without-backup", kFlag, "", "Rebuild all records from the servers"},
         config},
        restore_etcd},
+      {"etcd mark-restored",
+       "After a restore with other tools, make the controllers rebuild the records",
+       "etcd mark-restored",
+       {config},
+       mark_restored},
       {"etcd migrate",
        "Prepare a stopped zone of 0.2.0 or 0.3.0 for this release",
        "etcd migrate",

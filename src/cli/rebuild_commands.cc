@@ -33,7 +33,11 @@ Status start_rebuild(const CliSession& session) {
 }
 
 Status accept_zone(const CliSession& session) {
-  return send_zone_action(session, "accept", "waits for no further server");
+  BULKHEAD_RETURN_IF_ERROR(send_zone_action(session, "accept", "waits for no further server"));
+  print_note(
+      "After a restore, the zone's default encryption is as in the restored records, and its "
+      "witness timeout is off. Check `bulkhead encryption show` and `bulkhead recovery configure`.");
+  return {};
 }
 
 Status accept_volume(const CliSession& session) {

@@ -57,11 +57,19 @@ void AdminService::locate_volume(const AdminCallPointer& call) {
   }
   // A refusal ends the attachment for good, and only a node's registration reveals a loss of etcd.
   const auto is_up = [](const auto& entry) { return entry.second.is_up(); };
-  const bool has_no_records = zone_.volumes.get_record_count() == 0;
+  const auto may_register = [](const auto& entry) {
+    return entry.second.liveness == Liveness::kUnknown && !entry.second.record.is_replaced();
+  };
+  const auto may_lack_record = [&] {
+    return zone_.volumes.get_record_count() == 0 ||
+           std::ranges::none_of(zone_.nodes.get_nodes(), is_up) ||
+           std::ranges::any_of(zone_.nodes.get_nodes(), may_register) ||
+           zone_.has_unknown_replica(VolumeId(request.volume().volume_id()));
+  };
   if (record != nullptr
           ? record->attachment_number() < request.locate_volume().attachment_number() &&
                 !has_latest_attachment(*record)
-          : has_no_records || std::ranges::none_of(zone_.nodes.get_nodes(), is_up)) {
+          : may_lack_record()) {
     return call->send_reply(absl::UnavailableError("etcd has no record of this attachment"));
   }
   reply_after_confirmation(call, absl::PermissionDeniedError("the attachment has ended"));

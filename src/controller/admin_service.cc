@@ -193,6 +193,11 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
   }
   // Another tenant's volume gets the same answer as one without a record.
   if (zone_.may_lack_volumes()) return make_unconfirmed_error(zone_);
+  if (record == nullptr && zone_.has_unknown_replica(VolumeId(reference.volume_id()))) {
+    return absl::UnavailableError(
+        "a server has a replica of this volume, and etcd has no record of it: see `bulkhead "
+        "status`");
+  }
   return make_error(StatusCode::kNotFound, "there is no volume {} in this zone",
                     reference.volume_id() != 0 ? "with this id" : reference.name());
 }

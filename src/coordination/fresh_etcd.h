@@ -15,16 +15,12 @@ class FreshEtcd final : public Etcd {
 
   void read_range(RangeRequest request, Duration timeout,
                   absl::AnyInvocable<void(Result<RangeReply>)> completion) override {
-    etcd_.read_range(std::move(request), timeout,
-                     [minimum = minimum_revision_,
-                      completion = std::move(completion)](Result<RangeReply> reply) mutable {
-                       if (reply.ok() && reply->revision < minimum) {
-                         reply = make_error(StatusCode::kUnavailable,
-                                            "etcd answered from revision {} after committing {}",
-                                            reply->revision, minimum);
-                       }
-                       completion(std::move(reply));
-                     });
+    etcd_.read_range(std::move(request), timeout, require_minimum_revision(std::move(completion)));
+  }
+
+  void read_log_position(Duration timeout,
+                         absl::AnyInvocable<void(Result<LogPosition>)> completion) override {
+    etcd_.read_log_position(timeout, require_minimum_revision(std::move(completion)));
   }
 
   void commit(Transaction transaction, Duration timeout,
@@ -33,6 +29,20 @@ class FreshEtcd final : public Etcd {
   }
 
  private:
+  template <typename Reply>
+  absl::AnyInvocable<void(Result<Reply>)> require_minimum_revision(
+      absl::AnyInvocable<void(Result<Reply>)> completion) const {
+    return [minimum = minimum_revision_,
+            completion = std::move(completion)](Result<Reply> reply) mutable {
+      if (reply.ok() && reply->revision < minimum) {
+        reply = make_error(StatusCode::kUnavailable,
+                           "etcd answered from revision {} after committing {}", reply->revision,
+                           minimum);
+      }
+      completion(std::move(reply));
+    };
+  }
+
   Etcd& etcd_;
   std::int64_t minimum_revision_ = 0;
 };

@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "etcd/gateway_codec.h"
+#include "etcd/member_status.h"
 
 namespace bulkhead {
 namespace {
@@ -65,6 +66,17 @@ void EtcdClient::commit(Transaction transaction, Duration timeout,
   call(kTransactionPath, encode_transaction(transaction), Retry::kNever, timeout,
        [completion = std::move(completion)](const Result<std::string>& body) mutable {
          completion(body.ok() ? decode_transaction_reply(*body) : body.status());
+       });
+}
+
+void EtcdClient::read_log_position(Duration timeout,
+                                   absl::AnyInvocable<void(Result<LogPosition>)> completion) {
+  call(kEtcdStatusPath, "{}", Retry::kUntilTimeout, timeout,
+       [completion = std::move(completion)](const Result<std::string>& body) mutable {
+         const Result<EtcdMemberStatus> status =
+             body.ok() ? decode_member_status(*body) : body.status();
+         if (!status.ok()) return completion(status.status());
+         completion(LogPosition{status->raft_index, status->revision});
        });
 }
 

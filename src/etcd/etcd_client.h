@@ -31,6 +31,8 @@ class EtcdClient final : public Etcd {
                   absl::AnyInvocable<void(Result<RangeReply>)> completion) override;
   void commit(Transaction transaction, Duration timeout,
               absl::AnyInvocable<void(Result<TransactionReply>)> completion) override;
+  void read_log_position(Duration timeout,
+                         absl::AnyInvocable<void(Result<LogPosition>)> completion) override;
 
   // Posts JSON to any path of the gateway, such as "/v3/cluster/member/list".
   void call(std::string path, std::string body, Retry retry, Duration timeout,

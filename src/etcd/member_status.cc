@@ -14,6 +14,7 @@ Result<EtcdMemberStatus> decode_member_status(std::string_view body) {
         .database_bytes = std::stoull(reply.value("dbSize", "0")),
         .used_bytes = std::stoull(reply.value("dbSizeInUse", "0")),
         .revision = std::stoll(header.value("revision", "0")),
+        .raft_index = std::stoll(reply.value("raftIndex", "0")),
         .has_leader = reply.contains("leader"),
         .is_leader = reply.value("leader", "none") == header.value("member_id", ""),
         .is_learner = reply.value("isLearner", false),

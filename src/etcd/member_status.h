@@ -16,6 +16,7 @@ struct EtcdMemberStatus {
   std::uint64_t database_bytes = 0;  // The file's size, which only defragmenting reduces.
   std::uint64_t used_bytes = 0;
   std::int64_t revision = 0;
+  std::int64_t raft_index = 0;  // The last committed one.
   bool has_leader = false;
   bool is_leader = false;
   bool is_learner = false;

@@ -1,6 +1,8 @@
 #include "etcd_admin/backup.h"
 
+#include <algorithm>
 #include <fstream>
+#include <iterator>
 
 #include "common/files.h"
 #include "controller/state/etcd_keys.h"
@@ -96,7 +98,7 @@ Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd) {
   if (backup.ByteSizeLong() + make_header(level, "").size() > kMaxBackupSize) {
     return make_error(StatusCode::kResourceExhausted,
                       "the records have {} bytes, and a backup holds at most {}\nUse etcd's own "
-                      "snapshots, and `bulkhead rebuild start` after restoring one.",
+                      "snapshots, and `bulkhead etcd mark-restored` after restoring one.",
                       backup.ByteSizeLong(), kMaxBackupSize);
   }
   return backup;
@@ -123,8 +125,35 @@ Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity,
   const FeatureLevel level =
       std::max(to_feature_level(backup.feature_level()), kOldestFeatureLevel);
   BULKHEAD_ASSIGN_OR_RETURN(last_operations, plan_migration(etcd, identity, level));
-  last_operations.push_back({kRebuildKey, ""});
+  std::ranges::move(list_restore_mark_operations(), std::back_inserter(last_operations));
   return etcd.commit({conditions, std::move(last_operations)}).status();
+}
+
+Status mark_etcd_restored(BlockingEtcd& etcd) {
+  BULKHEAD_ASSIGN_OR_RETURN(format, etcd.read_range({kFormatKey}));
+  if (format.entries.empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the etcd of zone {} has no records\nRestore its snapshot first, or run "
+                      "`bulkhead etcd restore`.",
+                      etcd.get_zone());
+  }
+  BULKHEAD_RETURN_IF_ERROR(parse_format(format.entries[0].value).status());
+  // A leader reads the mark only at the start of its term, so the same transaction ends the term.
+  Etcd::Transaction transaction{.operations = list_restore_mark_operations()};
+  BULKHEAD_RETURN_IF_ERROR(
+      etcd.read_prefix(kControllerElectionPrefix, [&](const Etcd::Entry& entry) {
+        transaction.operations.push_back({.key = entry.key, .is_delete = true});
+        return Status();
+      }));
+  return etcd.commit(std::move(transaction)).status();
+}
+
+Result<pb::ZoneEncryption> read_zone_encryption(BlockingEtcd& etcd) {
+  BULKHEAD_ASSIGN_OR_RETURN(reply, etcd.read_range({kEncryptionKey}));
+  pb::ZoneEncryption encryption;
+  if (!reply.entries.empty() && !encryption.ParseFromString(reply.entries[0].value))
+    return make_malformed_key_error(kEncryptionKey);
+  return encryption;
 }
 
 Status save_backup(const std::filesystem::path& path, const pb::ZoneBackup& backup) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "etcd_admin/blocking_etcd.h"
+#include "protocol/admin.pb.h"
 #include "protocol/controller_record.pb.h"
 #include "security/zone_identity.h"
 
@@ -19,6 +20,9 @@ Result<pb::ZoneBackup> read_backup(BlockingEtcd& etcd);
 // Fills an empty etcd, or finishes an interrupted restore of the same backup.
 Status restore_backup(BlockingEtcd& etcd, const ZoneIdentity& identity,
                       const pb::ZoneBackup& backup);
+// For an etcd that was restored by other means. The next leader rebuilds the records.
+Status mark_etcd_restored(BlockingEtcd& etcd);
+Result<pb::ZoneEncryption> read_zone_encryption(BlockingEtcd& etcd);
 
 // Writes `backup` atomically. Refuses to replace anything but an empty file or another backup.
 Status save_backup(const std::filesystem::path& path, const pb::ZoneBackup& backup);

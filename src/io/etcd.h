@@ -52,6 +52,11 @@ class Etcd {
     bool succeeded = false;  // Whether all conditions held.
     std::int64_t revision = 0;
   };
+  // Of one member. `raft_index` is at least the index of the Raft entry that made `revision`.
+  struct LogPosition {
+    std::int64_t raft_index = 0;
+    std::int64_t revision = 0;
+  };
 
   virtual ~Etcd() = default;
 
@@ -60,6 +65,9 @@ class Etcd {
   // After an error the transaction may have committed, or may still commit.
   virtual void commit(Transaction transaction, Duration timeout,
                       absl::AnyInvocable<void(Result<TransactionReply>)> completion) = 0;
+  // Not linearizable: the member may lag.
+  virtual void read_log_position(Duration timeout,
+                                 absl::AnyInvocable<void(Result<LogPosition>)> completion) = 0;
 };
 
 }  // namespace bulkhead

@@ -114,6 +114,9 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
   replica->has_controller_config_ |= source == ConfigSource::kController;
   const pb::VolumeConfig& current = replica->get_config();
   if (config.version() < current.version() || config.epoch() < current.epoch()) return;
+  // Only a controller that has not noticed a restore of etcd sends this.
+  if (config.epoch() == current.epoch() && config.attachment_number() < current.attachment_number())
+    return;
   // The controller repeats a version when a member's address has changed.
   if (config.version() == current.version() &&
       (source != ConfigSource::kController ||

@@ -88,6 +88,10 @@ void ControllerSession::send_registration(bool includes_configs) {
     registered_instance_ = std::max(registered_instance_, replica.get_instance());
     registration.add_volume_ids(id);
     registration.add_versions(replica.get_durable_version());
+    if (registration.is_restart()) {
+      registration.add_epochs(replica.get_config().epoch());
+      registration.add_attachment_numbers(replica.get_config().attachment_number());
+    }
     if (!includes_configs) continue;
     *registration.add_configs() = replica.get_config();
     if (replica.get_record().completed_epoch() != 0 && !replica.is_member()) {

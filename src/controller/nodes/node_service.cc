@@ -4,6 +4,7 @@
 
 #include "common/injected_bug.h"
 #include "controller/nodes/node_admission.h"
+#include "controller/rebuild/config_order.h"
 #include "controller/state/completion_counter.h"
 #include "controller/status/event_recording.h"
 #include "controller/volumes/kept_copies.h"
@@ -171,6 +172,7 @@ void NodeService::handle_register(Connection& connection, pb::Register registrat
     return handlers_.on_lost_records();
   }
 
+  node.has_registered = true;
   pb::Registered registered;
   registered.set_is_rolled_back(is_lower_mark(registration.mark(), node.record.mark()) &&
                                 !is_bug_injected("skip_rollback_check"));
@@ -222,21 +224,29 @@ bool NodeService::is_ahead_of_etcd(const NodeState& node, const pb::Register& re
       })) {
     return true;
   }
-  const auto is_later = [this](VolumeId id, std::uint64_t stored_version) {
+  // Calls and failovers may have raised a restored record's version before this node started.
+  const auto is_later = [this](const pb::VolumeConfig& config) {
+    const pb::VolumeRecord* record =
+        zone_.volumes.find_committed_record(VolumeId(config.volume_id()));
     // An unconfirmed record is known to be outdated, and its rebuild asks all nodes again.
-    if (zone_.volumes.get_unconfirmed_ids().contains(id)) return false;
-    const auto version = zone_.volumes.find_committed_version(id);
-    return version && stored_version > *version;
+    return record != nullptr && !record->is_unconfirmed() &&
+           (config.version() > record->version() || config.epoch() > record->epoch() ||
+            has_later_attachment(config, *record));
   };
-  for (const pb::VolumeConfig& hint : registration.hints()) {
-    if (is_later(VolumeId(hint.volume_id()), hint.version())) return true;
-  }
-  if (zone_.volumes.has_current_versions(registration)) return false;
+  if (std::ranges::any_of(registration.hints(), is_later)) return true;
+  if (registration.epochs().empty() && zone_.volumes.has_current_versions(registration))
+    return false;
   const int count = std::min(registration.volume_ids_size(), registration.versions_size());
   zone_.volumes.prefetch_listed_records(registration);
+  pb::VolumeConfig config;
   for (int index = 0; index < count; ++index) {
-    if (is_later(VolumeId(registration.volume_ids(index)), registration.versions(index)))
-      return true;
+    config.set_volume_id(registration.volume_ids(index));
+    config.set_version(registration.versions(index));
+    config.set_epoch(index < registration.epochs_size() ? registration.epochs(index) : 0);
+    config.set_attachment_number(index < registration.attachment_numbers_size()
+                                     ? registration.attachment_numbers(index)
+                                     : 0);
+    if (is_later(config)) return true;
   }
   return false;
 }

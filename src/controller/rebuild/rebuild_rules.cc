@@ -55,6 +55,12 @@ Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& rec
     }
   }
   if (zone.may_lack_volumes()) return absl::UnavailableError(describe_late_servers(zone));
+  if (record.has_conflicting_config()) {
+    return absl::UnavailableError(
+        "the servers have reported two different pairs for one epoch, because a controller has "
+        "served a restored etcd before the rebuild, so either pair may be outdated: run `bulkhead "
+        "rebuild accept-volume` to serve the listed pair, and check the volume's data");
+  }
   if (record.has_layout()) {
     return absl::UnavailableError(
         "a segment or one of its replicas was missing when the zone's records were rebuilt, so the "
@@ -74,11 +80,24 @@ std::string describe_rebuild(const ZoneState& zone) {
     const VolumeId id = zone.volumes.get_owner_id(pair_id);
     count += std::exchange(last_id, id) != id ? 1 : 0;
   }
+  if (zone.is_rebuild_unaccepted) {
+    return fmt::format("{}. {}", describe_late_servers(zone),
+                       describe_restored_settings(zone.encryption));
+  }
   if (zone.may_lack_volumes() || count == 0) return describe_late_servers(zone);
   return fmt::format(
       "the rebuild has left {} unavailable volumes that may have been deleted or moved: run "
       "`bulkhead rebuild accept-volume` or `discard-volume` for each",
       count);
+}
+
+std::string describe_restored_settings(const pb::ZoneEncryption& encryption) {
+  return fmt::format(
+      "The zone's settings are those of the restored records. Default encryption is {}. A rebuild "
+      "turns the witness timeout off: set it again with `bulkhead recovery configure` if you use it.",
+      encryption.is_default() ? "on"
+                              : "OFF: if it was on, run `bulkhead encryption set-default` before "
+                                "`bulkhead rebuild accept`, or new volumes are plaintext");
 }
 
 bool can_discard_volume(const pb::VolumeRecord& record) {

@@ -9,6 +9,8 @@ namespace bulkhead {
 Status make_unconfirmed_error(const ZoneState& zone, const pb::VolumeRecord& record = {});
 // Empty if nothing waits for an operator.
 std::string describe_rebuild(const ZoneState& zone);
+// Names the settings that a restore may have turned off.
+std::string describe_restored_settings(const pb::ZoneEncryption& encryption);
 // A protected volume can be accepted and then unprotected, unless its record has no members.
 bool can_discard_volume(const pb::VolumeRecord& record);
 // Returns whether `request` needs a rebuild, or else is in effect already.

@@ -6,6 +6,7 @@
 #include "common/names.h"
 #include "common/volume_id.h"
 #include "controller/nodes/node_admission.h"
+#include "controller/rebuild/config_order.h"
 #include "controller/rebuild/rebuild_rules.h"
 #include "controller/snapshots/snapshot_rules.h"
 #include "controller/snapshots/snapshot_summary.h"
@@ -27,7 +28,7 @@ constexpr Duration kStepDelay = std::chrono::milliseconds(1);
 // the two versions: it may have dropped the keys' calls. Its gap began at the highest reported
 // version, which may be below the record's.
 void copy_config(const pb::VolumeConfig& config, pb::VolumeRecord& record) {
-  if (config.version() > record.version() + ZoneRebuilder::kCounterGap / 2) {
+  if (!is_same_generation(config.version(), record.version())) {
     record.clear_request_fingerprints();
     record.clear_applied_requests();
   }
@@ -229,7 +230,15 @@ ZoneRebuilder::Volume* ZoneRebuilder::merge_config(const pb::VolumeConfig& confi
   if (config.epoch() > volume.record.epoch()) volume.candidate_ids.clear();
   if (config.snapshot_summary().version() > volume.snapshot_summary.version())
     volume.snapshot_summary = config.snapshot_summary();
-  if (config.version() <= volume.record.version()) return &volume;
+  const ConfigOrder order = compare_config(config, volume.record);
+  const bool is_new_conflict =
+      order == ConfigOrder::kConflicting && !volume.record.has_conflicting_config();
+  if (is_new_conflict) volume.record.set_has_conflicting_config(true);
+  // In a conflict the record is usually what a controller has made of restored records.
+  if (order != ConfigOrder::kLater && !is_new_conflict) {
+    if (has_later_attachment(config, volume.record)) copy_attachment(config, volume.record);
+    return &volume;
+  }
   for (const pb::Member* member : {&config.primary(), &config.mirror()}) {
     NodeState& node = zone_.nodes.get_node(NodeId(member->node_id()));
     // It has become a member after the backup, so its removal there may have been undone.
@@ -243,7 +252,12 @@ ZoneRebuilder::Volume* ZoneRebuilder::merge_config(const pb::VolumeConfig& confi
       node.record.set_is_unreported(true);
     }
   }
+  std::optional<pb::VolumeRecord> attached_record;
+  if (has_later_attachment(volume.record, config)) attached_record = volume.record;
+  const std::uint64_t version = std::max(config.version(), volume.record.version());
   copy_config(config, volume.record);
+  volume.record.set_version(version);
+  if (attached_record) copy_attachment(*attached_record, volume.record);
   volume.has_first_hint = false;
   return &volume;
 }
@@ -325,7 +339,7 @@ bool ZoneRebuilder::has_current_members(const Volume& volume) const {
   const auto can_vouch = [&](NodeId id) {
     return volume.is_unsealed_holder(id) && !volume.restarted_holder_ids.contains(id);
   };
-  return can_vouch(primary_id) && can_vouch(mirror_id) &&
+  return !volume.record.has_conflicting_config() && can_vouch(primary_id) && can_vouch(mirror_id) &&
          !(unreserved_node_ids_.contains(primary_id) && unreserved_node_ids_.contains(mirror_id));
 }
 
@@ -349,7 +363,7 @@ bool ZoneRebuilder::is_zone_accepted() const {
 
 bool ZoneRebuilder::is_accepted(const Volume& volume) const {
   if (is_requested(pb::ControlRebuild::ACCEPT, get_owner_id(volume.record))) return true;
-  if (missing_count_ > 0) return false;
+  if (missing_count_ > 0 || volume.record.has_conflicting_config()) return false;
   if (is_bug_injected("accept_unconfirmed_config")) return true;
   const NodeId primary_id(volume.record.primary_node_id());
   const NodeId mirror_id(volume.record.mirror_node_id());
@@ -432,6 +446,7 @@ bool ZoneRebuilder::was_deleted(const Volume& volume) const {
                                          node != nullptr && node->record.is_replaced());
   };
   return !volume.record.is_deleted() && !volume.has_live_segment &&
+         !volume.record.has_conflicting_config() &&
          ((lacks_replica(volume, primary_id) && is_gone(mirror_id)) ||
           (lacks_replica(volume, mirror_id) && is_gone(primary_id)));
 }
@@ -588,6 +603,13 @@ void ZoneRebuilder::store_volumes() {
                       .is_delete = zone_.is_rebuild_resumed &&
                                    (!zone_.is_rebuild_unaccepted || is_zone_accepted())},
                      writes_->add_callback());
+  // Also if an operator or a server's report has started it, the cause may be a restore.
+  if (!zone_.is_rebuild_resumed) {
+    for (Etcd::Operation& operation : list_restore_mark_operations()) {
+      if (operation.is_delete)
+        zone_.writer.write(kPriority, std::move(operation), writes_->add_callback());
+    }
+  }
   visit_volumes(&ZoneRebuilder::store_volume, [this] {
     spdlog::warn("{} nodes have reported and {} are missing; {} volumes are unconfirmed",
                  reported_node_ids_.size(), missing_count_, unconfirmed_count_);
@@ -602,6 +624,7 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
     if (record.is_unconfirmed()) {
       ++unconfirmed_count_;
     } else {
+      record.clear_has_conflicting_config();
       if (!is_unfinished_clone(volume)) {
         if (!is_blank(volume)) record.set_were_replicas_created(true);
         record.clear_clone_state();

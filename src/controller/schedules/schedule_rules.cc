@@ -81,6 +81,12 @@ ScheduledSnapshots::ScheduledSnapshots(const ZoneState& zone, const pb::Schedule
       owner_id_(compute_owner_id(schedule, salt, volumes)),
       volumes_(std::move(volumes)) {}
 
+bool ScheduledSnapshots::have_members_reported() const {
+  return std::ranges::all_of(volumes_, [this](const pb::VolumeRecord* volume) {
+    return zone_.have_members_reported(*volume);
+  });
+}
+
 std::int64_t ScheduledSnapshots::compute_period(std::int64_t unix_seconds) const {
   const std::uint64_t phase =
       schedule_.schedule_id() ^ (schedule_.is_group() ? 0 : volumes_.front()->volume_id() >> 16);
@@ -161,7 +167,7 @@ std::optional<pb::ControllerRequest> ScheduledSnapshots::plan_deletion(
                               [this](const Entry& entry) { return is_owned(entry); }),
         keep_count);
   };
-  if (std::ranges::none_of(volumes_, has_excess)) return std::nullopt;
+  if (std::ranges::none_of(volumes_, has_excess) || !have_members_reported()) return std::nullopt;
   std::vector<std::vector<RetainedItem>> items_by_volume;
   for (const pb::VolumeRecord* volume : volumes_) {
     std::vector<RetainedItem>& items = items_by_volume.emplace_back();

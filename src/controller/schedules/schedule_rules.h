@@ -29,6 +29,8 @@ class ScheduledSnapshots {
   ScheduledSnapshots(const ZoneState& zone, const pb::Schedule& schedule, std::uint64_t salt,
                      std::vector<const pb::VolumeRecord*> volumes);
 
+  // Until then the schedule may be an outdated one from a restored etcd, and deletes nothing.
+  [[nodiscard]] bool have_members_reported() const;
   // The periods of different volumes and groups begin at different times.
   [[nodiscard]] std::int64_t compute_period(std::int64_t unix_seconds) const;
   [[nodiscard]] bool has_snapshot_in(std::int64_t period) const;

@@ -286,7 +286,8 @@ pb::BackupClaimList ScheduleRunner::poll_backups(const pb::PollBackups& poll) {
     Target& target = targets_.at(*key);
     const std::optional<ScheduledSnapshots> snapshots = find_snapshots(*key);
     const ScheduledSnapshots::Entry* newest = snapshots ? snapshots->find_newest() : nullptr;
-    if (newest == nullptr) {
+    // The job ends by deleting older backups.
+    if (newest == nullptr || !snapshots->have_members_reported()) {
       target.backup.is_started = false;
       continue;
     }

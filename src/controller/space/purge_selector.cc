@@ -379,6 +379,11 @@ void PurgeSelector::select_until(const VolumeTable::DeletionOrder& pairs,
 
 bool PurgeSelector::can_purge(const pb::VolumeRecord& volume) {
   if (!is_purgeable(volume)) return false;
+  // One member may stay down through the failure for which the space is needed.
+  if (!zone_->has_reported(volume.primary_node_id()) &&
+      !zone_->has_reported(volume.mirror_node_id())) {
+    return false;
+  }
   if (!kept_ids_) kept_ids_ = list_volumes_with_kept_writes(*zone_);
   return !kept_ids_->contains(VolumeId(volume.volume_id()));
 }

@@ -196,6 +196,8 @@ void VolumePurger::enforce_count_limit(const std::string& tenant, const pb::Quot
   for (auto entry = volumes.begin();
        volumes.size() > limit + ids.size() && ids.size() < kMaxExpiriesPerScan; ++entry)
     ids.insert(entry->second);
+  std::erase_if(ids,
+                [this](VolumeId id) { return !zone_.have_members_reported(*zone_.volumes.find(id)); });
   if (!ids.empty() && has_candidates()) purge_volumes(ids, "its tenant has too many", [] {});
 }
 
@@ -220,7 +222,7 @@ void VolumePurger::purge_expired_volumes() {
         ids.size() == kMaxExpiriesPerScan)
       break;
     if (is_purgeable(*zone_.volumes.find(id)) && !configs_.is_changing(id) &&
-        !kept_ids.contains(id))
+        !kept_ids.contains(id) && zone_.have_members_reported(*zone_.volumes.find(id)))
       ids.insert(id);
   }
   purge_volumes(ids, "it has expired", [] {});

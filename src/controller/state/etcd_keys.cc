@@ -28,6 +28,12 @@ std::vector<std::string> list_volume_partitions() {
   return prefixes;
 }
 
+std::vector<Etcd::Operation> list_restore_mark_operations() {
+  return {{kRebuildKey, ""},
+          {.key = kScheduleSaltKey, .is_delete = true},
+          {.key = kWitnessTimeoutKey, .is_delete = true}};
+}
+
 Result<FeatureLevel> parse_format(const std::string& value) {
   const std::optional<FeatureLevel> level = parse_feature_level(value);
   if (level && *level <= kNewestFeatureLevel) return *level;

@@ -7,6 +7,7 @@
 #include "common/status.h"
 #include "common/types.h"
 #include "coordination/shared_keys.h"
+#include "io/etcd.h"
 #include "protocol/controller_record.pb.h"
 #include "protocol/feature_level.h"
 #include "protocol/volume.pb.h"
@@ -26,16 +27,18 @@ inline constexpr char kResumedRebuild[] = "resumed";
 inline constexpr char kRequestedRebuild[] = "requested ";
 // Exists from a rebuild until an operator declares that all servers have reported.
 inline constexpr char kUnacceptedKey[] = "controller/unaccepted";
+// A Raft index from before the key's own write. Only a leader that has detected a restore sets it.
+inline constexpr char kRestoredIndexKey[] = "controller/restored-raft-index";
 inline constexpr char kZoneIdentityKey[] = "controller/zone";
 inline constexpr char kDefaultLayoutKey[] = "controller/default-layout";
 inline constexpr char kEncryptionKey[] = "controller/encryption";
-// In milliseconds, or 0. Backups omit it, so that no restore renews a withdrawn statement.
+// In milliseconds, or 0. A restore deletes it, so that none renews a withdrawn statement.
 inline constexpr char kWitnessTimeoutKey[] = "controller/witness-timeout";
 inline constexpr char kWriteSlotPrefix[] = "controller/slots/";
 inline constexpr char kRevocationPrefix[] = "revocations/";
 inline constexpr char kSchedulePrefix[] = "schedules/";
-// A random number that is part of the schedules' marks on snapshots and backups. Backups of etcd
-// omit it, so that a deleted schedule that a restore brings back deletes nothing from before.
+// A random number that is part of the schedules' marks on snapshots and backups. A restore
+// deletes it, so that a deleted schedule that it brings back deletes nothing from before.
 inline constexpr char kScheduleSaltKey[] = "schedule-salt";
 inline constexpr char kScheduleRootPrefix[] = "schedule";  // Of both.
 inline constexpr char kVolumePrefix[] = "volumes/";
@@ -50,6 +53,9 @@ std::string get_changes_key(const std::string& slot_key);
 // Key prefixes that together cover all volumes. etcd 3.4 walks a whole range for each page of it,
 // so a large zone is read as many small ranges; ids are random, which keeps them even.
 std::vector<std::string> list_volume_partitions();
+
+// Puts every record in doubt, and deletes what a restore must not bring back.
+std::vector<Etcd::Operation> list_restore_mark_operations();
 
 // Fails unless this release can read an etcd whose kFormatKey has `value`.
 Result<FeatureLevel> parse_format(const std::string& value);

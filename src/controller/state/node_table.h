@@ -25,6 +25,7 @@ struct NodeState {
   pb::NodeRecord record;  // May be ahead of etcd.
   pb::DiskMark stored_mark;
   Liveness liveness = Liveness::kUnknown;
+  bool has_registered = false;  // In this term, and with nothing that etcd lacks.
   NodeHealth reported_health = NodeHealth::kHealthy;
   // The node's replicas that are not paired.
   absl::btree_map<VolumeId, pb::ReplicaCondition::State> conditions;

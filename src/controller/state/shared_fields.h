@@ -5,6 +5,16 @@
 
 namespace bulkhead {
 
+template <typename Source, typename Target>
+void copy_attachment(const Source& source, Target& target) {
+  target.set_attachment_number(source.attachment_number());
+  target.set_forced_detach_number(source.forced_detach_number());
+  target.set_attachment_secret(source.attachment_secret());
+  target.set_attached_host(source.attached_host());
+  target.clear_attachment();
+  if (source.has_attachment()) *target.mutable_attachment() = source.attachment();
+}
+
 // Copies the fields that VolumeRecord and VolumeConfig share, in either direction. One list serves
 // both, so that whatever the members store is restored by a rebuild.
 template <typename Source, typename Target>
@@ -34,13 +44,7 @@ void copy_shared_fields(const Source& source, Target& target) {
   if (source.has_wrapped_key()) *target.mutable_wrapped_key() = source.wrapped_key();
   target.clear_layout();
   if (source.has_layout()) *target.mutable_layout() = source.layout();
-
-  target.set_attachment_number(source.attachment_number());
-  target.set_forced_detach_number(source.forced_detach_number());
-  target.set_attachment_secret(source.attachment_secret());
-  target.set_attached_host(source.attached_host());
-  target.clear_attachment();
-  if (source.has_attachment()) *target.mutable_attachment() = source.attachment();
+  copy_attachment(source, target);
 }
 
 }  // namespace bulkhead

@@ -155,10 +155,9 @@ const pb::VolumeRecord* VolumeTable::find_by_fingerprint(
   return nullptr;
 }
 
-std::optional<std::uint64_t> VolumeTable::find_committed_version(VolumeId id) const {
+const pb::VolumeRecord* VolumeTable::find_committed_record(VolumeId id) const {
   const pb::VolumeRecord* record = find_value(withheld_records_, id);
-  if (record == nullptr) record = find(id);
-  return record != nullptr ? std::optional(record->version()) : std::nullopt;
+  return record != nullptr ? record : find(id);
 }
 
 std::vector<const pb::VolumeRecord*> VolumeTable::list_segments(VolumeId id) const {

@@ -97,7 +97,7 @@ class VolumeTable {
   void prefetch_records(std::span<const VolumeId> ids) const;
   void prefetch_listed_records(const pb::Register& registration) const;
   // Counts a withheld record.
-  [[nodiscard]] std::optional<std::uint64_t> find_committed_version(VolumeId id) const;
+  [[nodiscard]] const pb::VolumeRecord* find_committed_record(VolumeId id) const;
   // True only if the node lists exactly its volumes, at their committed versions. It reads no
   // record, which is what lets a whole zone register at once.
   [[nodiscard]] bool has_current_versions(const pb::Register& registration) const;

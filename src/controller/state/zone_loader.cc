@@ -1,6 +1,7 @@
 #include "controller/state/zone_loader.h"
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include "controller/state/completion_counter.h"
 #include "controller/state/etcd_keys.h"
@@ -14,7 +15,9 @@ ZoneLoader::ZoneLoader(Etcd& etcd, std::unique_ptr<VolumeFollower> follower, Zon
     : etcd_(etcd), follower_(std::move(follower)), zone_(zone), on_done_(std::move(on_done)) {
   // The format comes first.
   read_prefix(kControllerPrefix, &ZoneLoader::load_controller_entry, [this] {
-    CompletionCounter counter([this] { store_missing_keys(); });
+    CompletionCounter counter(
+        [this] { restored_raft_index_ ? mark_restore() : store_missing_keys(); });
+    check_raft_log(counter.add_callback());
     read_prefix(kRevocationPrefix, &ZoneLoader::load_revocation, counter.add_callback());
     read_prefix(kNodePrefix, &ZoneLoader::load_node, counter.add_callback());
     follower_->take_table([this, on_read = counter.add_callback()](VolumeTable table) mutable {
@@ -34,6 +37,33 @@ void ZoneLoader::read_prefix(const std::string& prefix, EntryLoader load_entry, 
       }));
 }
 
+// Each revision takes a Raft entry. `etcdctl snapshot restore` keeps the revision and starts a new
+// log, which then has too few entries.
+void ZoneLoader::check_raft_log(Callback on_checked) {
+  constexpr Duration kStatusTimeout = std::chrono::seconds(5);
+  auto on_reply = [this, on_checked = std::move(on_checked)](
+                      const Result<Etcd::LogPosition>& position) mutable {
+    if (!position.ok()) return finish(position.status());
+    if (position->raft_index - log_start_.raft_index < position->revision - log_start_.revision)
+      restored_raft_index_ = position->raft_index;
+    on_checked();
+  };
+  etcd_.read_log_position(kStatusTimeout, scope_.wrap(std::move(on_reply)));
+}
+
+// The index comes last, because it ends the detection.
+void ZoneLoader::mark_restore() {
+  spdlog::error("etcd was restored from a snapshot: its Raft log has only {} entries",
+                *restored_raft_index_);
+  load_rebuild_scope("");
+  zone_.rebuild_request.reset();
+  zone_.writer.write(RecordWriter::Priority::kReconfiguration, {kRebuildKey, ""}, [this] {
+    zone_.writer.write(RecordWriter::Priority::kReconfiguration,
+                       {kRestoredIndexKey, std::to_string(*restored_raft_index_)},
+                       [this] { store_missing_keys(); });
+  });
+}
+
 void ZoneLoader::store_missing_keys() {
   CompletionCounter counter([this] { finish(Status()); });
   const auto store_key = [&](const char* key, std::string value) {
@@ -46,6 +76,7 @@ void ZoneLoader::store_missing_keys() {
 }
 
 void ZoneLoader::finish(Status status) {
+  scope_.cancel();
   readers_.clear();
   follower_.reset();
   on_done_(std::move(status));
@@ -60,6 +91,11 @@ Status ZoneLoader::load_controller_entry(const Etcd::Entry& entry) {
   }
   if (entry.key == kRebuildKey) load_rebuild_scope(entry.value);
   if (entry.key == kUnacceptedKey) zone_.is_rebuild_unaccepted = true;
+  if (entry.key == kRestoredIndexKey) {
+    log_start_.revision = entry.mod_revision;
+    if (!absl::SimpleAtoi(entry.value, &log_start_.raft_index))
+      return make_malformed_key_error(entry.key);
+  }
   if (entry.key == kZoneIdentityKey) return check_identity(entry);
   if (entry.key == kDefaultLayoutKey && !zone_.default_layout.ParseFromString(entry.value)) {
     return make_malformed_key_error(entry.key);

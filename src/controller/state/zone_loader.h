@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "common/callback_scope.h"
 #include "controller/state/zone_state.h"
 #include "controller/volumes/volume_follower.h"
 
@@ -20,6 +22,8 @@ class ZoneLoader {
   using EntryLoader = Status (ZoneLoader::*)(const Etcd::Entry&);
 
   void read_prefix(const std::string& prefix, EntryLoader load_entry, Callback on_read);
+  void check_raft_log(Callback on_checked);
+  void mark_restore();
   void store_missing_keys();
   void finish(Status status);
   Status load_controller_entry(const Etcd::Entry& entry);
@@ -35,6 +39,9 @@ class ZoneLoader {
   absl::AnyInvocable<void(Status)> on_done_;
   std::vector<std::unique_ptr<PrefixReader>> readers_;
   bool has_identity_ = false;
+  Etcd::LogPosition log_start_{.raft_index = 0, .revision = 1};  // See kRestoredIndexKey.
+  std::optional<std::int64_t> restored_raft_index_;  // Set if the log shows a restore.
+  CallbackScope scope_;
 };
 
 }  // namespace bulkhead

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "controller/rebuild/hint_table.h"
 #include "controller/snapshots/snapshot_table.h"
 #include "controller/snapshots/snapshot_usage_table.h"
@@ -30,6 +32,22 @@ struct ZoneState {
   [[nodiscard]] bool may_lack_volumes() const {
     return is_rebuild_unaccepted || nodes.find_unreported_node() != nullptr ||
            nodes.get_nodes().empty();
+  }
+
+  // Whether the node can no longer reveal that etcd was restored without a mark.
+  [[nodiscard]] bool has_reported(std::uint64_t node_id) const {
+    const NodeState* node = nodes.find(NodeId(node_id));
+    return node != nullptr && (node->has_registered || node->record.is_replaced());
+  }
+  // Until then the record may be outdated, so nothing of the volume is deleted without a call.
+  [[nodiscard]] bool have_members_reported(const pb::VolumeRecord& record) const {
+    return has_reported(record.primary_node_id()) && has_reported(record.mirror_node_id());
+  }
+  // Whether a node holds a replica of a volume that has no record.
+  [[nodiscard]] bool has_unknown_replica(VolumeId id) const {
+    return std::ranges::any_of(nodes.get_nodes(), [id](const auto& entry) {
+      return !entry.second.record.is_replaced() && entry.second.unknown_ids.contains(id);
+    });
   }
 
   // Whether the node's replicas serve nobody before a controller has given them their configs. An

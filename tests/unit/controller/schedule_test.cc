@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "controller/snapshots/snapshot_rules.h"
-#include "controller/state/etcd_keys.h"
 #include "tests/unit/controller/snapshot_zone.h"
 
 namespace bulkhead {
@@ -187,13 +186,22 @@ TEST_F(ScheduleTest, DeletesNothingFromBeforeARestoreOfEtcd) {
   create_schedule("keep_count: 1");
   run_for(5s);
   const std::string name = list_names(id_).back();
-  std::vector<Etcd::Entry> backup = read_all_keys();
-  ASSERT_EQ(std::erase_if(backup, [](const auto& entry) { return entry.key == kScheduleSaltKey; }),
-            1);
-  lose_etcd(backup);
+  lose_etcd(read_all_keys());
   run_for(200s);
   EXPECT_THAT(list_names(id_), Contains(name));
   EXPECT_GE(list_names(id_).size(), 2);
+}
+
+TEST_F(ScheduleTest, StartsNoBackupBeforeTheMembersHaveRegistered) {
+  create_schedule("keep_count: 1 backup_store: 'main'");
+  run_for(5s);
+  for (FakeNode& node : nodes_) node.process.pause();
+  replace_leader();
+  world_.run_for(5s);
+  EXPECT_THAT(poll_backups().new_claims(), SizeIs(0));
+  for (FakeNode& node : nodes_) node.process.resume();
+  run_for(5s);
+  EXPECT_THAT(poll_backups().new_claims(), SizeIs(1));
 }
 
 TEST_F(ScheduleTest, LateAndRepeatedCallsUndoNothing) {

@@ -59,6 +59,10 @@ void FakeNode::send_registration(bool includes_configs) {
   for (const auto& [id, config] : configs) {
     registration.add_volume_ids(id);
     registration.add_versions(config.version());
+    if (is_restart) {
+      registration.add_epochs(config.epoch());
+      registration.add_attachment_numbers(config.attachment_number());
+    }
     if (includes_configs) *registration.add_configs() = config;
   }
   link_.send(message);
