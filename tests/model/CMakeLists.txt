@@ -131,6 +131,9 @@ add_model_controls(hints BUGS SKIP_HINTS TRUST_SILENT_MEMBERS TRUST_RESTARTED_ME
 add_model_test(attachment late_requests holds)
 add_model_controls(attachment BUGS ATTACH_BY_HOST_NAME NO_REVISION DETACH_ANY_HOLDER)
 
+add_model_test(fence migration_peer holds)
+add_model_controls(fence BUGS FENCE_ON_ANY_MEMBER)
+
 add_model_test(resize full_servers holds)
 add_model_controls(resize BUGS UNCONFIRMED_RESIZE ONE_CONFIRMATION)
 

@@ -175,6 +175,14 @@ bool OperationReconciler::is_fence_durable(const Confirmation& confirmation) con
          !zone_.nodes.is_in_service(get_peer_id(record, *confirmation.stored_ids.begin()));
 }
 
+// A mirror vouches for its primary's reads by the attachment number, which the removal of a
+// migration's peer keeps. A failover ends the wait for a primary that is away.
+bool OperationReconciler::are_reads_fenced(const Confirmation& confirmation) const {
+  const NodeId primary_id(confirmation.record.primary_node_id());
+  return confirmation.record.attachment_secret().empty() ||
+         confirmation.stored_ids.contains(primary_id) || zone_.has_stopped(primary_id);
+}
+
 // The former pair cannot serve without both of its members.
 bool OperationReconciler::is_promotion_confirmed(const Confirmation& confirmation) const {
   const std::vector<NodeId> former_ids = list_former_member_ids(confirmation.record);
@@ -206,6 +214,7 @@ void OperationReconciler::commit_outcomes(const Confirmation& confirmation) {
     const bool is_confirmed =
         std::ssize(confirmation.stored_ids) >= get_required_member_count(kind);
     if (kind == Operation::kFence && is_confirmed && is_fence_durable(confirmation) &&
+        are_reads_fenced(confirmation) &&
         (find_operation(current, Operation::kPromotion) == nullptr ||
          is_promotion_confirmed(confirmation))) {
       remove_operation(record, kind);
@@ -311,6 +320,12 @@ Status OperationReconciler::make_pending_error(const pb::VolumeRecord& record, K
     message = fmt::format(
         "the detach of volume {} is recorded, but its host is not fenced until {} or {} has stored "
         "it: start one of them",
+        record.name(), primary, mirror);
+  } else if (kind == Operation::kFence && !record.attachment_secret().empty()) {
+    message = fmt::format(
+        "the change of the migration of volume {} is recorded, and completes when its primary {} "
+        "and a second server have stored it: wait for them or for a failover to {}, start a "
+        "server, or force the removal of a lost one",
         record.name(), primary, mirror);
   } else if (kind == Operation::kFence) {
     message = fmt::format(

@@ -62,6 +62,7 @@ class OperationReconciler {
   void request_confirmation(const pb::VolumeRecord& record);
   void store_fence_hint(const std::shared_ptr<Confirmation>& confirmation);
   [[nodiscard]] bool is_fence_durable(const Confirmation& confirmation) const;
+  [[nodiscard]] bool are_reads_fenced(const Confirmation& confirmation) const;
   [[nodiscard]] bool is_promotion_confirmed(const Confirmation& confirmation) const;
   bool is_refusal_final(const Confirmation& confirmation, const pb::VolumeOperation& resize);
   void commit_outcomes(const Confirmation& confirmation);

@@ -44,6 +44,24 @@ TEST_F(OperationTest, DetachIsPendingUntilAMemberHasStoredIt) {
   EXPECT_FALSE(call_for_volume(kForcedDetach).is_attached());
 }
 
+TEST_F(OperationTest, RemovalOfAMigrationPeerIsPendingUntilAPrimaryHasStoredIt) {
+  call_for_volume("volume {name: 'v'} attach_volume {host: 'g' agent_id: 'g' is_migration: true}");
+  primary_.process.pause();
+  constexpr char kDetachPeer[] =
+      "volume {name: 'v'} idempotency_key: 'p' detach_volume {host: 'g' is_forced: true}";
+  const PendingReply reply = start_call(kDetachPeer);
+  world_.run_for(400ms);
+  ASSERT_FALSE(mirror_.configs.at(id_).attachment().has_peer());
+  // The mirror hears of no failover, so it goes on proving the primary's reads.
+  mirror_.process.pause();
+  EXPECT_EQ(get_reason(wait_for_reply(reply).status()), pb::Error::OPERATION_PENDING);
+
+  mirror_.process.resume();
+  world_.run_for(5s);
+  EXPECT_EQ(get_code(kDetachPeer), StatusCode::kOk);
+  EXPECT_TRUE(mirror_.is_primary(id_));
+}
+
 TEST_F(OperationTest, ControlThatFencesByLeaseExpiryReportsAnUnstoredDetach) {
   set_injected_bugs("fence_by_lease_expiry");
   world_.run_for(100ms);  // The attachment reaches both members.
