@@ -149,9 +149,9 @@ Status restore_etcd(const Arguments& arguments) {
 Status mark_restored(const Arguments& arguments) {
   BULKHEAD_ASSIGN_OR_RETURN(etcd, open_etcd(arguments));
   BULKHEAD_RETURN_IF_ERROR(mark_etcd_restored(etcd));
-  BULKHEAD_RETURN_IF_ERROR(print_result(
-      arguments, {{"zone", etcd.get_zone()}},
-      fmt::format("Marked the etcd of zone {} as restored.{}\n", etcd.get_zone(), kStepsAfterRestore)));
+  BULKHEAD_RETURN_IF_ERROR(print_result(arguments, {{"zone", etcd.get_zone()}},
+                                        fmt::format("Marked the etcd of zone {} as restored.{}\n",
+                                                    etcd.get_zone(), kStepsAfterRestore)));
   return print_restored_settings(etcd);
 }
 

@@ -36,7 +36,8 @@ Status accept_zone(const CliSession& session) {
   BULKHEAD_RETURN_IF_ERROR(send_zone_action(session, "accept", "waits for no further server"));
   print_note(
       "After a restore, the zone's default encryption is as in the restored records, and its "
-      "witness timeout is off. Check `bulkhead encryption show` and `bulkhead recovery configure`.");
+      "witness timeout is off. Check `bulkhead encryption show` and `bulkhead recovery "
+      "configure`.");
   return {};
 }
 

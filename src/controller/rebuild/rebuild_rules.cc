@@ -94,7 +94,8 @@ std::string describe_rebuild(const ZoneState& zone) {
 std::string describe_restored_settings(const pb::ZoneEncryption& encryption) {
   return fmt::format(
       "The zone's settings are those of the restored records. Default encryption is {}. A rebuild "
-      "turns the witness timeout off: set it again with `bulkhead recovery configure` if you use it.",
+      "turns the witness timeout off: set it again with `bulkhead recovery configure` if you use "
+      "it.",
       encryption.is_default() ? "on"
                               : "OFF: if it was on, run `bulkhead encryption set-default` before "
                                 "`bulkhead rebuild accept`, or new volumes are plaintext");

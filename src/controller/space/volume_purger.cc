@@ -196,8 +196,8 @@ void VolumePurger::enforce_count_limit(const std::string& tenant, const pb::Quot
   for (auto entry = volumes.begin();
        volumes.size() > limit + ids.size() && ids.size() < kMaxExpiriesPerScan; ++entry)
     ids.insert(entry->second);
-  std::erase_if(ids,
-                [this](VolumeId id) { return !zone_.have_members_reported(*zone_.volumes.find(id)); });
+  std::erase_if(
+      ids, [this](VolumeId id) { return !zone_.have_members_reported(*zone_.volumes.find(id)); });
   if (!ids.empty() && has_candidates()) purge_volumes(ids, "its tenant has too many", [] {});
 }
 

@@ -40,7 +40,7 @@ class ZoneLoader {
   std::vector<std::unique_ptr<PrefixReader>> readers_;
   bool has_identity_ = false;
   Etcd::LogPosition log_start_{.raft_index = 0, .revision = 1};  // See kRestoredIndexKey.
-  std::optional<std::int64_t> restored_raft_index_;  // Set if the log shows a restore.
+  std::optional<std::int64_t> restored_raft_index_;              // Set if the log shows a restore.
   CallbackScope scope_;
 };
 

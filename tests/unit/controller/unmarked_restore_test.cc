@@ -31,8 +31,8 @@ class UnmarkedRestoreTest : public ZoneTest {
   // Each call raises the restored record's version, and stays pending.
   void raise_version(int count) {
     for (int index = 0; index < count; ++index) {
-      EXPECT_EQ(get_code(fmt::format(
-                    "volume {{name: 'v'}} update_volume {{limits {{iops: {}}}}}", 100 + index)),
+      EXPECT_EQ(get_code(fmt::format("volume {{name: 'v'}} update_volume {{limits {{iops: {}}}}}",
+                                     100 + index)),
                 StatusCode::kUnavailable);
     }
   }
@@ -44,8 +44,8 @@ class UnmarkedRestoreTest : public ZoneTest {
 
 TEST_F(UnmarkedRestoreTest, NewRaftLogStartsOneRebuildBeforeAnyCall) {
   world_.run_for(60s);
-  ASSERT_TRUE(etcd_.commit({.operations = {{kWitnessTimeoutKey, "1000"}, {kScheduleSaltKey, "7"}}})
-                  .ok());
+  ASSERT_TRUE(
+      etcd_.commit({.operations = {{kWitnessTimeoutKey, "1000"}, {kScheduleSaltKey, "7"}}}).ok());
   for (int restore_count = 0; restore_count < 2; ++restore_count) {
     const std::vector<Etcd::Entry> backup = read_all_keys();
     etcd_.start_new_raft_log();
