@@ -52,13 +52,12 @@ def test_controller_detects_a_restore_with_etcdctl(cluster: Cluster, tmp_path: P
     cluster.kill_processes(*list_names(cluster, "controller", "placement", "etcd"))
     for member in members:
         shutil.rmtree(member.data_directory)
-        config = dict(line.split(": ", 1) for line in member.config_path.read_text().splitlines()
-                      if ": " in line)
-        subprocess.run(
-            ["etcdctl", "snapshot", "restore", snapshot_path, f"--data-dir={member.data_directory}",
-             *(f"--{key}={json.loads(config[key])}" for key in
-               ("name", "initial-cluster", "initial-cluster-token", "initial-advertise-peer-urls"))],
-            check=True, capture_output=True)
+        config = json.loads(member.config_path.read_text())
+        keys = ("name", "data-dir", "initial-cluster", "initial-cluster-token",
+                "initial-advertise-peer-urls")
+        subprocess.run(["etcdctl", "snapshot", "restore", snapshot_path,
+                        *(f"--{key}={config[key]}" for key in keys)],
+                       check=True, capture_output=True, cwd=member.config_path.parent)
     cluster.start_processes(*list_names(cluster, "etcd"))
     cluster.start_processes(*list_names(cluster, "controller", "placement"))
     wait_for_rebuild_notice(cluster)
