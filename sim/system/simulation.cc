@@ -510,7 +510,6 @@ class Simulation {
   void log_recovery_status() {
     pb::PlacementRequest request;
     request.mutable_get_recovery_status()->set_entry_limit(100);
-    request.mutable_get_recovery_status()->set_includes_free_space(true);
     zone_.get_placement_client().call(request, 1s, [](const auto& reply) {
       if (reply.ok()) spdlog::debug("RECOVERY {}", reply->recovery_status().ShortDebugString());
     });

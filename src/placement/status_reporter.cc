@@ -119,6 +119,13 @@ const char* get_purpose_name(const Task& task) {
   return "drain";
 }
 
+// Whether a purge of deleted volumes may end the wait.
+bool lacks_space(const Task& task) {
+  return (task.cleared_target && !task.assignment) || task.wait_reason == WaitReason::kNoSpace ||
+         task.wait_reason == WaitReason::kSpaceReserved ||
+         task.wait_reason == WaitReason::kSpreadGroup;
+}
+
 NodeIndex get_source(const Task& task) {
   return task.assignment ? task.assignment->source : task.route.source;
 }
@@ -183,16 +190,34 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
       describe_standby(scheduler_, requested_id, *node, status);
     }
   }
-  const std::span<const PairId> pair_ids =
-      requested_id != 0
-          ? std::span(&requested_id, 1)
-          : std::span<const PairId>(first_volume_ids_)
-                .first(std::min<std::size_t>(request.entry_limit(), first_volume_ids_.size()));
-  for (const PairId pair_id : pair_ids) {
+  for (const PairId pair_id : select_entries(request)) {
     if (const Task* task = queue.find_task(pair_id))
       describe_task(*task, *status.add_entries(), now);
   }
   return status;
+}
+
+std::vector<PairId> StatusReporter::select_entries(const pb::GetRecoveryStatus& request) {
+  if (request.volume_id() != 0) return {PairId(request.volume_id())};
+  const std::size_t limit = std::min<std::size_t>(request.entry_limit(), kMaxEntryCount);
+  if (!request.includes_free_space()) {
+    return {first_volume_ids_.begin(),
+            first_volume_ids_.begin() + std::min<std::ptrdiff_t>(static_cast<std::ptrdiff_t>(limit),
+                                                                 std::ssize(first_volume_ids_))};
+  }
+  std::vector<PairId> pair_ids;
+  const std::size_t other_count = std::min(others_without_space_.ids.size(), limit / 2);
+  writers_without_space_.append_page(limit - other_count, pair_ids);
+  others_without_space_.append_page(limit - pair_ids.size(), pair_ids);
+  return pair_ids;
+}
+
+void StatusReporter::Rotation::append_page(std::size_t limit, std::vector<PairId>& pair_ids) {
+  auto next = std::ranges::upper_bound(ids, last_id);
+  for (std::size_t count = std::min(limit, ids.size()); count > 0; --count) {
+    if (next == ids.end()) next = ids.begin();
+    pair_ids.push_back(last_id = *next++);
+  }
 }
 
 // A task finishes when the zone has copied everything up to it, or its source has, whichever is
@@ -200,6 +225,8 @@ pb::RecoveryStatus StatusReporter::get_status(const pb::GetRecoveryStatus& reque
 void StatusReporter::summarize_queue(Time now) {
   first_volume_ids_.clear();
   waiting_volume_ids_.clear();
+  writers_without_space_.ids.clear();
+  others_without_space_.ids.clear();
   estimated_seconds_.clear();
   const BandwidthLimits& limits = scheduler_.get_limits();
   const auto zone_rate = static_cast<double>(get_rate_within(limits.zone_peak_rate));
@@ -223,6 +250,8 @@ void StatusReporter::summarize_queue(Time now) {
   for (const auto& [key, task] : queue.get_blocked_tasks()) {
     if (!task->is_standby()) summarize_task(*task, now);
   }
+  std::ranges::sort(writers_without_space_.ids);
+  std::ranges::sort(others_without_space_.ids);
   summary_.set_standby_count(queue.get_size() - summary_.active_count() - summary_.queued_count());
   summary_.set_current_standby_count(queue.get_demand().current_standby_count);
 }
@@ -242,6 +271,10 @@ void StatusReporter::summarize_task(const Task& task, Time now) {
   } else {
     summary_.set_queued_count(summary_.queued_count() + 1);
     ++(*summary_.mutable_queued_count_by_reason())[explain_wait(scheduler_, task).reason];
+    if (lacks_space(task)) {
+      (task.get_writer_waiting_since() ? writers_without_space_ : others_without_space_)
+          .ids.push_back(task.pair_id);
+    }
   }
 }
 

@@ -31,6 +31,15 @@ class StatusReporter {
   void invalidate_summary() { summary_expires_at_.reset(); }
 
  private:
+  // Successive pages cover all ids, so that entries which never leave hide no others.
+  struct Rotation {
+    std::vector<PairId> ids;  // Sorted.
+    PairId last_id;
+
+    void append_page(std::size_t limit, std::vector<PairId>& pair_ids);
+  };
+
+  std::vector<PairId> select_entries(const pb::GetRecoveryStatus& request);
   void summarize_queue(Time now);
   void summarize_task(const Task& task, Time now);
   void summarize_servers(Time now);
@@ -47,6 +56,8 @@ class StatusReporter {
   RiskSurvey survey_{scheduler_};
   std::size_t forecast_cost_ = 0;
   std::vector<PairId> first_volume_ids_;
+  Rotation writers_without_space_;
+  Rotation others_without_space_;
   absl::flat_hash_set<VolumeId> waiting_volume_ids_;  // A volume's segments have one writer.
   absl::flat_hash_map<PairId, double> estimated_seconds_;
 };
