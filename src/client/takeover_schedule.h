@@ -26,6 +26,9 @@ class TakeoverSchedule {
     extra_delay_ = silence + std::min(kBackoffFactor * silence, kMaxBackoff);
   }
 
+  // No takeover has tried this mirror, so none says anything about it.
+  void record_new_mirror() { extra_delay_ = {}; }
+
  private:
   // By then the controller suspects a primary that has failed altogether, and handles that itself.
   static constexpr Duration kFirstDelay = std::chrono::milliseconds(700);

@@ -825,6 +825,8 @@ void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_co
     adopt_attachment_number(config.attachment_number(), config.attachment().is_read_only());
   }
   const bool is_new_epoch = config.epoch() != current.epoch();
+  const bool has_new_mirror = config.mirror().node_id() != current.mirror().node_id() &&
+                              config.mirror().node_id() != current.primary().node_id();
   std::string secret = std::move(*current.mutable_attachment_secret());
   current = config;
   current.set_attachment_secret(std::move(secret));
@@ -839,6 +841,7 @@ void VolumeSession::apply_config(const pb::VolumeConfig& config, bool is_from_co
     mirror_->release();
     mirror_->set_waiting(false);
   }
+  if (has_new_mirror) takeovers_.record_new_mirror();
   if (!is_mirror_routable() || (mirror_ != nullptr && !mirror_->leads_to(current.mirror()))) {
     mirror_.reset();
   }

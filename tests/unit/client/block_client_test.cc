@@ -176,6 +176,21 @@ TEST_F(BlockClientTest, WatchesTheMirrorAndAsksItOnceToTakeOverFromSilentPrimary
   EXPECT_TRUE(write_status_.ok());
 }
 
+TEST_F(BlockClientTest, AsksANewMirrorToTakeOverAlthoughTheLastTakeoverWasUndone) {
+  open_session();
+  first_.process.pause();
+  start_write(0);
+  world_.run_for(5s);
+  // The mirror has taken over, and the silent member has then replaced it and is primary again.
+  located_ = make_config(Epoch(2), second_, first_);
+  second_.process.pause();
+  world_.run_for(5s);
+  third_.config = *(located_ = make_config(Epoch(3), first_, third_));
+  world_.run_for(10s);
+  EXPECT_TRUE(std::ranges::any_of(
+      third_.received, [](const Body& body) { return body.watch().requests_takeover(); }));
+}
+
 TEST_F(BlockClientTest, ShortSilenceKeepsTheSessionAndReleasesTheWatch) {
   open_session();
   first_.process.pause();
