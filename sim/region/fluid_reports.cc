@@ -226,7 +226,7 @@ void FluidZone::receive_grants(std::size_t server, const pb::Grants& grants, Tim
   if (!state.grants.apply_grants(grants)) {
     // It has missed a message while it was down, so it reconnects.
     scheduler_->add_node(descriptions_[server]);
-    return state.encoder.begin_session(/*has_inventory=*/true);
+    return state.encoder.begin_session(/*is_with_controller=*/false);
   }
   if (state.encoder.apply_grants(grants)) request_report(server);
   state.report.set_standing_rejoin_rate(grants.standing_rejoin_rate());

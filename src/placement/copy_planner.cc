@@ -87,6 +87,12 @@ bool prefers_spread_to_delta(const Task& task) {
          task.move->reason != MoveReason::kReboot;
 }
 
+// A standby becomes a cached copy when its stream ends, and is then worth as much as before.
+bool has_current_copy(const Task& task, const Node& node) {
+  return node.find_copy(task.pair_id) != nullptr &&
+         task.estimate_missing_bytes(node) <= task.stored_bytes / kCurrentCopyDivisor;
+}
+
 // A certain stall, or a long time with one copy, is worse than a disk that may fill up later.
 bool may_overcommit(const Task& task, const Node& node) {
   if (!node.space.can_overcommit()) return false;
@@ -94,9 +100,7 @@ bool may_overcommit(const Task& task, const Node& node) {
   if (!task.is_degraded())
     return task.move && task.move->reason == MoveReason::kOvercommit &&
            task.move->target == node.index;
-  return task.get_writer_waiting_since() ||
-         (node.find_copy(task.pair_id) != nullptr &&
-          task.estimate_missing_bytes(node) <= task.stored_bytes / kCurrentCopyDivisor);
+  return task.get_writer_waiting_since() || has_current_copy(task, node);
 }
 
 // With thin provisioning, a target may have room for the size and none for the data.
@@ -534,6 +538,12 @@ bool CopyPlanner::is_assignment_valid(const Task& task, Time now) const {
     return get_purpose(task) == pb::CopyGrant::MOVE && now - task.degraded_at < kCheckInterval;
   }
   if (survivor->peer != assignment.replaced) return false;
+  // The stream's source stays a member, and a takeover may just have shown that no client reaches
+  // it.
+  if (assignment.purpose == pb::CopyGrant::STANDBY && task.route.source != assignment.source &&
+      find_prepared_target(task, task.route, build_affinity(task), now) == &target) {
+    return false;
+  }
   if (assignment.target == assignment.replaced && !survivor->is_peer_unusable) return false;
   // The first report may have come from the member on the wrong side of the fault.
   return assignment.has_target_answered || !source.is_impaired ||
@@ -631,12 +641,12 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
   for (const NodeIndex index : zone_.find_delta_targets(task.pair_id)) {
     const Node& node = zone_.get_node(index);
     const Candidate* candidate = node.find_candidate(task.pair_id);
-    if (!is_usable(node) ||
-        (candidate != nullptr ? candidate->is_complete : is_space_reserved(task)))
-      continue;
+    if (!is_usable(node) || (candidate != nullptr && candidate->is_complete)) continue;
+    const bool is_prepared =
+        candidate != nullptr || (task.is_degraded() && has_current_copy(task, node));
+    if (!is_prepared && (is_space_reserved(task) || affinity.exceeds_server_limit(node))) continue;
     // Only a writer that is spared a long copy is worth a shared server.
     if (affinity.shares_server(node) && task.stored_bytes < kLongCopyBytes) continue;
-    if (candidate == nullptr && affinity.exceeds_server_limit(node)) continue;
     if (prefers_spread_to_delta(task) && node.get_distance(source) != Distance::kSeparate &&
         zone_.get_domains().count_unavoidable_sharing({&source}, task.size_bytes) == 0) {
       continue;
@@ -729,7 +739,17 @@ bool CopyPlanner::has_thin_target(const Task& task) {
 std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& route,
                                                      const Affinity& affinity, bool is_thin,
                                                      Time now) {
-  if (is_space_reserved(task)) return WaitReason::kSpaceReserved;
+  const auto find_unhealthy_holder = [&](NodeHealth worst_health) {
+    const Node* holder = find_prepared_target(task, route, affinity, now, NodeHealth::kSlow);
+    return holder == nullptr && worst_health >= NodeHealth::kImpaired
+               ? find_prepared_target(task, route, affinity, now, NodeHealth::kImpaired)
+               : holder;
+  };
+  if (is_space_reserved(task)) {
+    const Node* holder = find_unhealthy_holder(NodeHealth::kDown);
+    return holder != nullptr ? assign_prepared_target(task, route, *holder, now)
+                             : WaitReason::kSpaceReserved;
+  }
   const Node& source = zone_.get_node(route.source);
   bool has_excluded_node = false;
   bool has_shared_node = false;
@@ -761,9 +781,10 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
   };
   const std::optional<NodeIndex> target =
       selector_.select_node(is_thin ? 0 : task.get_occupied_bytes(), {&source}, affinity, get_load);
-  if (!target || zone_.get_node(*target).get_health() != NodeHealth::kHealthy) {
-    if (const Node* slow = find_prepared_target(task, route, affinity, now, NodeHealth::kSlow))
-      return assign_prepared_target(task, route, *slow, now);
+  if (const NodeHealth health = target ? zone_.get_node(*target).get_health() : NodeHealth::kDown;
+      health != NodeHealth::kHealthy) {
+    if (const Node* holder = find_unhealthy_holder(health))
+      return assign_prepared_target(task, route, *holder, now);
   }
   if (!target) {
     max_thin_room_bytes_ = is_thin ? std::nullopt : max_thin_room_bytes_;  // It may have fallen.

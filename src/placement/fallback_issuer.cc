@@ -52,9 +52,11 @@ FallbackIssuer::FallbackIssuer(Runtime& runtime, const Network& network, Etcd& e
 FallbackIssuer::~FallbackIssuer() = default;
 
 void FallbackIssuer::start_term() {
-  spdlog::warn("no placement service leads; granting bandwidth to waiting writers until one does");
-  leader_ = std::make_unique<placement::Leader>(runtime_, network_, etcd_, election_,
-                                                placement::Policy(), std::nullopt);
+  spdlog::warn(
+      "no placement service leads; granting bandwidth to waiting writers and standbys until one "
+      "does");
+  leader_ = std::make_unique<placement::Leader>(
+      runtime_, network_, etcd_, election_, placement::Policy{.is_stand_in = true}, std::nullopt);
   invitation_timer_.start(placement::kCheckInterval, [this] { invite_nodes(); });
 }
 

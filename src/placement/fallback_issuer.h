@@ -16,7 +16,8 @@ class Leader;
 
 // Lets a controller grant bandwidth while no placement service leads. It is the last candidate in
 // placement's election, and so shares its fence, its settings and its wait for earlier grants. The
-// nodes' messages travel inside their sessions with the controller, and name only waiting writers.
+// nodes' messages travel inside their sessions with the controller, and name only the members that
+// are being written, and the copies that are no members.
 class FallbackIssuer {
  public:
   struct Handlers {

@@ -110,7 +110,8 @@ struct Node {
   std::vector<Candidate> cached_copies;   // Likewise. They reserve no space.
   std::vector<KeptCopy> kept_copies;      // By volume id.
   std::optional<Time> inventory_at;
-  std::vector<NodeIndex> peers;  // Sorted, like the lists below.
+  std::vector<NodeIndex> peers;         // Sorted, like the lists below.
+  std::size_t reported_peer_count = 0;  // If the inventory omits replicas.
   // Primaries minus mirrors, including those placed since the inventory.
   std::int64_t primary_excess = 0;
 
@@ -156,6 +157,9 @@ struct Node {
   }
   [[nodiscard]] bool is_healthy() const {
     return get_health() == NodeHealth::kHealthy && !is_flapping;
+  }
+  [[nodiscard]] std::size_t get_peer_count() const {
+    return std::max(peers.size(), reported_peer_count);
   }
   [[nodiscard]] bool has_peer(NodeIndex other) const {
     return std::ranges::binary_search(peers, other);

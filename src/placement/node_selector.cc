@@ -90,15 +90,15 @@ NodeSelector::Score NodeSelector::score_node(const Node& node, double load,
   const double noise = kNewPeerBonus * std::ldexp(static_cast<double>(random_()), -66);
   // Failed links, a recent outage, space that is kept free, and a segment of the same volume each
   // make a node rank as full.
-  Score score{
-      .is_unhealthy = !node.is_healthy(),
-      .exceeds_server_limit = affinity.exceeds_server_limit(node),
-      .is_saturated = std::isinf(load),
-      .shares_server = affinity.shares_server(node),
-      .usage =
-          std::max(node.space.get_utilization(size_bytes), node.space.get_physical_utilization()) +
-          load + noise + (node.impaired_at ? 1 : 0) +
-          static_cast<double>(node.failed_link_count) / static_cast<double>(node.peers.size() + 1)};
+  Score score{.is_unhealthy = !node.is_healthy(),
+              .exceeds_server_limit = affinity.exceeds_server_limit(node),
+              .is_saturated = std::isinf(load),
+              .shares_server = affinity.shares_server(node),
+              .usage = std::max(node.space.get_utilization(size_bytes),
+                                node.space.get_physical_utilization()) +
+                       load + noise + (node.impaired_at ? 1 : 0) +
+                       static_cast<double>(node.failed_link_count) /
+                           static_cast<double>(node.get_peer_count() + 1)};
   if (node.space.get_free_bytes() < size_bytes + node.kept_free_bytes) score.usage += 1;
   score.usage += node.space.get_pool_imbalance();
   score.usage += affinity.count_segments(node, partner);

@@ -40,9 +40,13 @@ struct Settings {
   std::set<PairId> prioritized_volume_ids;
 };
 
-// Design parameters. Only tests and the region simulation change them; journal/recovery-policy.md
-// has the measurements behind the values.
+// Design parameters, which no operator changes. journal/recovery-policy.md has the measurements
+// behind the values.
 struct Policy {
+  // The controller's stand-in for placement knows only the members that are being written. It
+  // therefore plans no move, and continues standbys but starts none.
+  bool is_stand_in = false;
+
   // Queue order. Arrival order, and one class for all degraded volumes, are for comparison only.
   bool is_shortest_first = true;
   bool is_writer_first = true;

@@ -230,7 +230,7 @@ Time Scheduler::advance(Time now, Duration receive_delay) {
   if (are_limits_outdated_) update_limits();
   // Reports may name nodes that were never described. Their caps are 0.
   limits_.node_caps.resize(zone_.get_nodes().size());
-  if (now >= next_moves_at_) plan_moves(now);
+  if (now >= next_moves_at_ && !policy_.is_stand_in) plan_moves(now);
   for (const NodeIndex index : sequencer_.request_full_reports(now)) outbox_.try_emplace(index);
   // A sweep would take the standbys on the waiting nodes for missing.
   if (now >= next_sweep_step_at_ && !sequencer_.has_waiting_nodes()) sweep_nodes(now);
@@ -359,6 +359,7 @@ void Scheduler::sweep_nodes(Time now) {
   while (swept_count_ < zone_.get_nodes().size() && item_count < kMaxItemsPerTurn) {
     Node& node = zone_.get_node(swept_count_++);
     item_count += 1 + node.replicas.size() + standbys_.review_node(node, may_rebalance(now), now);
+    if (policy_.is_stand_in) continue;
     if (node.is_reporting) item_count += evacuator_.separate_spread_groups(node, now);
     evacuator_.survey_sizes(node);
     if (!may_rebalance(now)) continue;
@@ -377,7 +378,7 @@ void Scheduler::finish_sweep(Time now) {
   has_swept_ = true;
   if (standbys_.finish_sweep()) return;
   next_sweep_step_at_ = std::max(next_sweep_step_at_, next_sweep_at_);
-  if (limits_.zone_peak_rate == 0) return;
+  if (limits_.zone_peak_rate == 0 || policy_.is_stand_in) return;
   evacuator_.move_relayed_pairs(now);
   evacuator_.free_snapshot_space(now);
   evacuator_.end_overcommitments(now);

@@ -159,7 +159,7 @@ void StandbyPlanner::spread_standbys(const Node& node, Time now) {
 const Node* StandbyPlanner::select_spread_target(const Option& option, const Node& holder,
                                                  Time now) {
   const int shared_count = option.count_shared_domains(holder);
-  if (hold_down_.is_active() ||
+  if (!may_start_standby() ||
       shared_count <= zone_.get_domains().count_unavoidable_sharing({&option.node, &option.peer},
                                                                     option.replica.size_bytes)) {
     return nullptr;
@@ -233,14 +233,14 @@ void StandbyPlanner::review_option(const Option& option, Time now) {
   // The holder may have an earlier leader's standby.
   const Node* target = find_holder(option, now);
   if (target == nullptr && option.benefit >= minimum_benefit_.value_or(HUGE_VAL) &&
-      !hold_down_.is_active()) {
+      may_start_standby()) {
     target = select_target(option);
   }
   if (target != nullptr) start_standby(option, *target, now);
 }
 
 void StandbyPlanner::replace_standby(const Option& option, const Node& holder, Time now) {
-  const Node* target = hold_down_.is_active() ? nullptr : select_target(option);
+  const Node* target = may_start_standby() ? select_target(option) : nullptr;
   if (target == nullptr || target == &holder) return;
   stop_standby(option.replica.pair_id, now);
   start_standby(option, *target, now);

@@ -81,6 +81,10 @@ class StandbyPlanner {
   [[nodiscard]] const Node* find_holder(const Option& option, Time now) const;
   [[nodiscard]] bool has_better_holder(const Option& option, const Node& target, Time now) const;
   [[nodiscard]] bool can_stay_on_slow_node(PairId pair_id, const Node& node, Time now) const;
+  // Whether a standby may begin on a node that has no copy of its pair.
+  [[nodiscard]] bool may_start_standby() const {
+    return !hold_down_.is_active() && !policy_.is_stand_in;
+  }
   [[nodiscard]] bool can_keep(const Option& option, const Node& target, Time now) const;
   // The less useful standbys that have to leave `target`, or nothing if that would not suffice.
   [[nodiscard]] std::optional<std::vector<PairId>> list_displaced(const Option& option,

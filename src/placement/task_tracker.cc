@@ -64,8 +64,10 @@ void TaskTracker::apply_report(Node& node, const pb::NodeReport& report, Time no
 void TaskTracker::follow_candidates(const Node& node, Time now) {
   if (queue_.get_demand().degraded_count == 0) return;
   std::vector<PairId> pair_ids;
-  pair_ids.reserve(node.candidates.size());
-  for (const Candidate& candidate : node.candidates) pair_ids.push_back(candidate.pair_id);
+  pair_ids.reserve(node.candidates.size() + node.cached_copies.size());
+  for (const auto* copies : {&node.candidates, &node.cached_copies}) {
+    for (const Candidate& copy : *copies) pair_ids.push_back(copy.pair_id);
+  }
   prefetch_tasks(pair_ids);
   for (const PairId pair_id : pair_ids) {
     Task* task = queue_.find_task(pair_id);

@@ -132,6 +132,7 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   node.reported_health = decode_health(report);
   if (report.is_resigning() && is_bug_injected("exclude_slow_target"))
     node.reported_health = NodeHealth::kHung;
+  node.reported_peer_count = report.peer_count();
   node.has_no_lease = report.has_no_lease();
   node.is_down_at_controller &= node.has_no_lease;
   if (!report.is_resigning()) {
@@ -279,8 +280,8 @@ void ZoneMap::set_unreachable_nodes(Node& node, const std::vector<NodeIndex>& in
 
 // A link counts once for each end that reports it.
 void ZoneMap::derive_health(Node& node, Time now) {
-  const bool is_impaired =
-      !node.is_reporting || node.failed_link_count > std::max<std::size_t>(node.peers.size(), 2);
+  const bool is_impaired = !node.is_reporting ||
+                           node.failed_link_count > std::max<std::size_t>(node.get_peer_count(), 2);
   if (!is_recent(node.impaired_at, kOutageMemory, now)) node.impaired_at.reset();
   // The reports of one outage arrive at different times.
   const bool is_new_outage =

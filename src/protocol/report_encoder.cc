@@ -138,8 +138,9 @@ std::vector<PairId> ReportEncoder::RefreshPass::take_slice(Duration duration, Ti
   return slice;
 }
 
-void ReportEncoder::begin_session(bool has_inventory) {
-  if (std::exchange(has_inventory_, has_inventory) != has_inventory) full_report_number_ = 0;
+void ReportEncoder::begin_session(bool is_with_controller) {
+  if (std::exchange(is_with_controller_, is_with_controller) != is_with_controller)
+    full_report_number_ = 0;
   has_leader_answered_ = has_leader_degraded_list_ = has_leader_inventory_ = false;
   is_full_report_due_ = false;
   previous_number_ = 0;
@@ -207,7 +208,7 @@ void ReportEncoder::encode_whole_lists(const Source& source, pb::NodeReport& rep
     if (candidate.is_standby())
       report.set_provisioned_bytes(report.provisioned_bytes() + candidate.size_bytes());
   }
-  if (has_inventory_ && (report.is_full() || is_whole_inventory_due(source, now))) {
+  if (report.is_full() || is_whole_inventory_due(source, now)) {
     encode_whole_inventory(source, report, now);
   }
 }
@@ -250,7 +251,7 @@ void ReportEncoder::encode_changes(const Source& source, pb::NodeReport& report,
   if (is_resumed && !is_bug_injected("drop_unacknowledged_changes")) {
     for (const PairId id : list_keys(unacknowledged_numbers_)) {
       encode_recovery_entries(source, id, Selection::kAll, report);
-      if (has_inventory_) encode_inventory_entries(source, id, Selection::kAll, report, now);
+      encode_inventory_entries(source, id, Selection::kAll, report, now);
     }
   }
   for (const PairId id : take_sorted(changed_recovery_ids_)) {
@@ -264,15 +265,25 @@ void ReportEncoder::encode_changes(const Source& source, pb::NodeReport& report,
   for (const PairId id : recovery_pass_.take_slice(figure_interval_, now)) {
     encode_recovery_entries(source, id, Selection::kChangedFigures, report);
   }
-  if (has_inventory_ && are_inventory_changes_due(now)) {
-    encode_inventory_changes(source, report, now);
-  }
+  encode_cached_candidates(source, report, now);
+  if (are_inventory_changes_due(now)) encode_inventory_changes(source, report, now);
   const pb::ReportChanges& changes = report.changes();
   if (report.inventory().ByteSizeLong() != 0 || !changes.removed_replica_ids().empty() ||
       !changes.removed_cached_copy_ids().empty() || !changes.removed_kept_copy_ids().empty()) {
     inventory_sent_at_ = now;
   } else {
     report.clear_inventory();
+  }
+}
+
+// Between its removal and the next inventory, the leader would know of no such copy.
+void ReportEncoder::encode_cached_candidates(const Source& source, pb::NodeReport& report,
+                                             Time now) {
+  for (const PairId id : convert_integers<PairId>(report.changes().removed_candidate_ids())) {
+    PairEntries entries;
+    source.describe_pair(id, Section::kInventory, entries);
+    if (entries.cached_copy)
+      encode_inventory_entries(source, id, Selection::kChangedState, report, now);
   }
 }
 

@@ -60,8 +60,8 @@ class ReportEncoder {
 
   // Call once the zone has FeatureLevel::kLevel4, and so no leader that would misread changes.
   void enable_changes() { are_changes_enabled_ = true; }
-  // Call for each new connection. The controller's stand-in for placement takes no inventory.
-  void begin_session(bool has_inventory);
+  // Call for each new connection. The controller's stand-in for placement gets other lists.
+  void begin_session(bool is_with_controller);
   // Call when any entry of the pair may have changed.
   void mark_changed(PairId id);
   void mark_recovery_changed(PairId id) { changed_recovery_ids_.insert(id); }
@@ -108,13 +108,14 @@ class ReportEncoder {
                                pb::NodeReport& report);
   void encode_inventory_entries(const Source& source, PairId id, Selection selection,
                                 pb::NodeReport& report, Time now);
+  void encode_cached_candidates(const Source& source, pb::NodeReport& report, Time now);
   [[nodiscard]] bool are_inventory_changes_due(Time now);
   [[nodiscard]] bool is_whole_inventory_due(const Source& source, Time now);
   [[nodiscard]] std::vector<PairId> list_all_pair_ids(const Source& source) const;
 
   const std::uint64_t stream_id_;
   bool are_changes_enabled_ = false;
-  bool has_inventory_ = true;
+  bool is_with_controller_ = false;
 
   // Both hold only pairs that have an entry.
   absl::flat_hash_map<PairId, SentSection> sent_recovery_;

@@ -367,6 +367,7 @@ void Node::fill_report(pb::NodeReport& report) {
     for (const NodeId id : links->list_failing_peers()) unreachable_ids.insert(id);
   }
   report.mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());
+  report.set_peer_count(peer_links_.get_link_count());
   for (const NodeId id : peer_links_.list_slow_peers()) report.add_slow_node_ids(id);
   report.set_mirrored_bytes_total(mirrored_bytes_);
   encode_health(check_health(), report);

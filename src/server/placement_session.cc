@@ -57,7 +57,7 @@ void PlacementSession::send_probe() {
 void PlacementSession::begin_session() {
   is_first_report_ = true;
   has_leader_answered_ = false;
-  encoder_.begin_session(/*has_inventory=*/!is_with_controller_);
+  encoder_.begin_session(is_with_controller_);
   applied_grants_number_ = 0;
   reports_.start();
 }
@@ -66,6 +66,7 @@ void PlacementSession::handle_controller_message(const std::string& serialized) 
   pb::PlacementToNode message;
   if (!message.ParseFromString(serialized)) return;
   if (message.is_invitation()) {
+    if (!is_with_controller_) record_initial_sequences();
     stop();
     is_with_controller_ = true;
     begin_session();
@@ -73,6 +74,23 @@ void PlacementSession::handle_controller_message(const std::string& serialized) 
   } else if (is_with_controller_ && !(message.has_grants() && apply_grants(message.grants()))) {
     start();
   }
+}
+
+void PlacementSession::record_initial_sequences() {
+  initial_sequences_.clear();
+  for (const auto& [id, replica] : replicas_.get_replicas())
+    initial_sequences_[id] = replica.get_stored().last_sequence;
+}
+
+// The controller needs a replica only to keep its standby current, and an idle one's stays
+// complete.
+bool PlacementSession::is_listed(const Replica& replica) const {
+  if (!replicas_.get_trust().has_no_known_loss(replica)) return false;
+  if (!is_with_controller_) return true;
+  const auto initial = initial_sequences_.find(replica.get_id());
+  return handlers_.get_feature_level() >= FeatureLevel::kLevel5 &&
+         (initial == initial_sequences_.end() ||
+          initial->second != replica.get_stored().last_sequence);
 }
 
 void PlacementSession::update_replica(PairId id) {
@@ -136,6 +154,7 @@ void PlacementSession::send_report(std::uint64_t number) {
   report.set_applied_grants_number(applied_grants_number_);
   if (std::exchange(is_first_report_, false)) *report.mutable_description() = description_;
   handlers_.fill_report(report);
+  if (!is_with_controller_) report.clear_peer_count();
   if (handlers_.get_feature_level() >= FeatureLevel::kLevel4) encoder_.enable_changes();
   const auto list_pair_ids = [this] {
     std::vector<PairId> ids;
@@ -181,7 +200,7 @@ void PlacementSession::describe_inventory(const Replica& replica, PairEntries& e
         copy.content() == pb::KeptCopyReport::BLOCKS &&
         awaits_only_audits(replica.collect_disposal_facts(DisposalFacts::Cause::kRelease)));
   }
-  if (replicas_.get_trust().has_no_known_loss(replica)) entries.replica = describe_replica(replica);
+  if (is_listed(replica)) entries.replica = describe_replica(replica);
   if (replica.is_cached()) {
     pb::CachedCopyReport& copy = entries.cached_copy.emplace();
     copy.set_volume_id(id);

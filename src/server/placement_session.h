@@ -21,7 +21,7 @@ class PlacementSession {
     absl::AnyInvocable<void(pb::NodeReport&)> fill_report;
     // Sets the pair's copy and candidate.
     absl::AnyInvocable<void(PairId, PairEntries&) const> describe_copies;
-    absl::AnyInvocable<FeatureLevel()> get_feature_level;
+    absl::AnyInvocable<FeatureLevel() const> get_feature_level;
     // The Grants list all copies.
     absl::AnyInvocable<void(const pb::Grants&, Time expires_at)> on_grants;
     // Sends a serialized NodeToPlacement, or returns false without a controller session.
@@ -57,6 +57,9 @@ class PlacementSession {
 
   void send_probe();
   void begin_session();
+  void record_initial_sequences();
+  // Whether the inventory has an entry for the member.
+  [[nodiscard]] bool is_listed(const Replica& replica) const;
   void update_member_size(PairId id, const Replica* replica);
   void send_report(std::uint64_t number);
   [[nodiscard]] pb::KeptCopyReport::Content classify_kept_copy(const Replica& replica) const;
@@ -78,8 +81,9 @@ class PlacementSession {
   std::map<PairId, Urgency> degraded_replicas_;
   absl::flat_hash_map<PairId, std::uint64_t> member_sizes_;
   std::map<PairId, std::uint64_t> grown_sizes_;  // Since the last report.
-  // The session is with the controller, which hears only of the replicas with a waiting writer.
+  // The session is with the controller, which hears only of the members that are being written.
   bool is_with_controller_ = false;
+  absl::flat_hash_map<PairId, Sequence> initial_sequences_;  // When that session began.
   bool is_first_report_ = true;
   bool has_leader_answered_ = false;
   std::optional<Duration> round_trip_;

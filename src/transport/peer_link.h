@@ -108,6 +108,7 @@ class PeerLinks {
   void suspect_peer(NodeId node_id);
   void retry_peer(NodeId node_id);
 
+  [[nodiscard]] std::size_t get_link_count() const { return links_.size(); }
   [[nodiscard]] std::vector<NodeId> list_failing_peers() const;
   [[nodiscard]] std::vector<NodeId> list_slow_peers() const;
 

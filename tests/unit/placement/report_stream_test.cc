@@ -240,7 +240,7 @@ class LossyZone {
   void begin_session() {
     if (sessions_.size() == 3) sessions_.pop_front();
     sessions_.push_back({.leader_index = draw(4) / 3});
-    node_->encoder.begin_session(/*has_inventory=*/true);
+    node_->encoder.begin_session(/*is_with_controller=*/false);
   }
 
   void send_report() {
@@ -317,7 +317,7 @@ class ReportStreamTest : public testing::Test {
 
   void reconnect() {
     scheduler_->add_node(describe_node(0));
-    node_.encoder.begin_session(/*has_inventory=*/true);
+    node_.encoder.begin_session(/*is_with_controller=*/false);
     is_connected_ = true;
   }
 
@@ -389,6 +389,20 @@ TEST_F(ReportStreamTest, EachDegradedReplicaAndEachGrantIsSentOnce) {
   run_for(1s);
   EXPECT_EQ(node_.grants.get_copy_grants().size(), 19);
   EXPECT_FALSE(node_.grants.get_copy_grants().contains(PairId(5)));
+}
+
+TEST_F(ReportStreamTest, StandbyThatBecomesACachedCopyIsNeverUnknown) {
+  const PairId id(kPairCount + 1);
+  node_.change_pair(id).candidate.emplace().set_volume_id(id);
+  // The inventory that reports this change delays the next one.
+  node_.change_pair(PairId(1)).replica->set_epoch(2);
+  run_for(200ms);
+  node_.change_pair(id) = {};
+  node_.change_pair(id).cached_copy.emplace().set_volume_id(id);
+  run_for(100ms);
+  const Node& node = scheduler_->get_zone().get_node(0);
+  EXPECT_EQ(node.find_candidate(id), nullptr);
+  EXPECT_NE(node.find_copy(id), nullptr);
 }
 
 TEST_F(ReportStreamTest, EndedSessionKeepsItsTasksAndLosesItsGrants) {

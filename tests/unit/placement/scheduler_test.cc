@@ -304,6 +304,28 @@ TEST_F(SchedulerTest, StandbysDoNotUseWhatAnotherShardsMembersHaveReserved) {
   EXPECT_EQ(counts[2] + counts[3], kVolumeCount);
 }
 
+TEST_F(SchedulerTest, PollsForPurgesListEveryPairWithoutSpaceAndWritersEachTime) {
+  constexpr std::uint64_t kPairCount = 700;
+  constexpr std::uint64_t kWriterId = 500;
+  reports_[2].set_provisioned_bytes(kTiB);
+  stop_node(1);
+  for (std::uint64_t id = 1; id <= kPairCount; ++id)
+    degrade_volume(/*has_waiting_writer=*/id == kWriterId).set_volume_id(id);
+  run_for(seconds(6));
+  pb::GetRecoveryStatus request;
+  request.set_entry_limit(256);
+  request.set_includes_free_space(true);
+  StatusReporter reporter(scheduler_);
+  std::map<std::uint64_t, int> listing_counts;
+  for (int poll_index = 0; poll_index < 3; ++poll_index) {
+    const pb::RecoveryStatus status = reporter.get_status(request, now_);
+    for (const pb::RecoveryEntry& entry : status.entries()) ++listing_counts[entry.volume_id()];
+    run_for(milliseconds(500));
+  }
+  EXPECT_EQ(listing_counts.size(), kPairCount);
+  EXPECT_EQ(listing_counts[kWriterId], 3);
+}
+
 TEST_F(SchedulerTest, UndeliveredReportsAreNotSilence) {
   reports_.erase(2);
   receive_delay_ = seconds(3);
@@ -749,6 +771,21 @@ TEST_F(SharedRackTest, PairWithTwoReportedPrimariesGetsOneStandby) {
   EXPECT_EQ(scheduler_.issue_grants(1, 1, now_).copies_size(), 0);
 }
 
+TEST_F(SharedRackTest, MirrorThatHasTakenOverIsTheSourceOfThePromotion) {
+  run_for(seconds(8));
+  ASSERT_TRUE(scheduler_.get_queue().find_task(kVolumeId)->is_assigned_to(0, 2));
+  pb::CandidateReport& standby = *reports_[2].add_candidates();
+  standby.set_volume_id(kVolumeId);
+  standby.set_is_standby(true);
+  pb::ReplicaReport& new_primary = *reports_[1].add_degraded_replicas();
+  new_primary = degrade_volume(/*has_waiting_writer=*/false);
+  new_primary.set_peer_node_id(1);
+  new_primary.set_is_primary(true);
+  new_primary.set_has_waiting_writer(true);
+  run_for(seconds(1));
+  EXPECT_TRUE(scheduler_.get_queue().find_task(kVolumeId)->is_assigned_to(1, 2));
+}
+
 TEST_F(SharedRackTest, CancelsMoveOnceTheRacksDifferAgain) {
   restart_mirror_in_rack("rack-0");
   const pb::RecoveryStatus status = restart_mirror_in_rack("rack-1");
@@ -848,6 +885,20 @@ TEST_F(NodeHealthTest, SlowTargetThatHoldsACopyIsPreferredToAnotherSlowOne) {
   stop_node(1);
   degrade_volume(/*has_waiting_writer=*/true);
   EXPECT_EQ(find_target(), 3);
+}
+
+TEST_F(NodeHealthTest, ImpairedHolderThatTheSourceReachesIsUsedIfNoNodeHasSpace) {
+  for (const NodeIndex index : {2, 3}) reports_[index].set_provisioned_bytes(kTiB);
+  pb::CandidateReport& candidate = *reports_[3].add_candidates();
+  candidate.set_volume_id(kVolumeId);
+  candidate.set_size_bytes(kGiB);
+  for (const NodeIndex index : {1, 2}) {
+    reports_[3].add_unreachable_node_ids(index + 1);
+    reports_[index].add_unreachable_node_ids(4);
+  }
+  degrade_volume(/*has_waiting_writer=*/true);
+  EXPECT_EQ(find_target(), 3);
+  EXPECT_TRUE(scheduler_.get_zone().get_node(3).is_impaired);
 }
 
 TEST_F(NodeHealthTest, SlowMemberIsTheSourceRatherThanAHungOne) {

@@ -312,6 +312,30 @@ TEST_F(StreamingStandbyTest, PromotionsDoNotQueueForTheBudget) {
   EXPECT_EQ(count_writers_without_grant(), 0);
 }
 
+// The hold-down outlasts the candidates, and the free space ends as fragments below the reserve.
+TEST_F(StreamingStandbyTest, IdleVolumesTakeTheirStandbysAfterAStormAtEightPercentSpare) {
+  options_.server_count = 24;
+  options_.domain_count = 3;
+  options_.server_capacity = 25 * kGiB + 3 * kGiB / 8;
+  auto& zone = create_zone();
+  for (int index = 0; index < 280; ++index)
+    ASSERT_TRUE(zone.create_volume({.size_bytes = kGiB, .stored_bytes = kGiB / 3}).ok());
+  zone.run_for(seconds(60));
+  ASSERT_EQ(get_status().current_standby_count(), 280);
+  for (std::size_t server = 0; server < 15; server += 3) zone.set_server_up(server, false);
+  zone.run_for(seconds(90));
+  EXPECT_EQ(zone.get_degraded_count(), 0);
+}
+
+TEST_F(StreamingStandbyTest, StandInStartsNoStandbyAndNoMove) {
+  options_.policy.is_stand_in = true;
+  create_zone();
+  create_half_written_volumes(40, kGiB);
+  zone_->set_server_slow(0, true);
+  zone_->run_for(seconds(10));
+  EXPECT_EQ(zone_->get_scheduler().get_queue().get_size(), 0);
+}
+
 TEST_F(StreamingStandbyTest, FullyProvisionedDiskGetsNoStandby) {
   options_.server_capacity = 10 * kGiB;
   auto& zone = create_zone();

@@ -67,6 +67,21 @@ TEST_F(ZoneMapTest, NodeWithMostLinksFailedIsImpairedAndIsRememberedToFlap) {
   EXPECT_TRUE(get_node(NodeId(1)).is_healthy());
 }
 
+TEST_F(ZoneMapTest, NodeWithoutAnInventoryIsJudgedByItsReportedPeerCount) {
+  Node& node = get_node(NodeId(1));
+  node.peers.clear();
+  pb::NodeReport report;
+  report.set_peer_count(kMappedNodeCount);
+  for (NodeId id = NodeId(10); id < 22; ++id) {
+    report.add_unreachable_node_ids(id);
+    send_report(id, {1});
+  }
+  zone_.apply_report(node, report, now_);
+  EXPECT_FALSE(node.is_impaired);
+  set_links_failed(NodeId(1), true);
+  EXPECT_TRUE(node.is_impaired);
+}
+
 TEST_F(ZoneMapTest, OneReporterDoesNotMakeNodeSlow) {
   send_report(NodeId(10), {}, {1});
   refresh_after(seconds(1));

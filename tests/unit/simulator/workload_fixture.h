@@ -5,6 +5,19 @@
 
 namespace bulkhead::sim {
 
+inline constexpr TenantProfile kIdleProfile{.min_created_size = 2 * kMiB,
+                                            .max_created_size = 2 * kMiB,
+                                            .max_size = 2 * kMiB,
+                                            .detach_weight = 0,
+                                            .force_detach_weight = 0,
+                                            .reopen_weight = 0,
+                                            .resize_weight = 0,
+                                            .delete_weight = 0,
+                                            .second_attach_weight = 0,
+                                            .late_evacuation_weight = 0,
+                                            .client_exit_weight = 0,
+                                            .migration_weight = 0};
+
 // A running zone and one agent, without faults.
 struct WorkloadFixture {
   WorkloadFixture(std::uint64_t seed, const ZoneOptions& options, const TenantProfile& profile)

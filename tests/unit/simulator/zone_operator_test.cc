@@ -9,19 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr TenantProfile kIdleProfile{.min_created_size = 2 * kMiB,
-                                     .max_created_size = 2 * kMiB,
-                                     .max_size = 2 * kMiB,
-                                     .detach_weight = 0,
-                                     .force_detach_weight = 0,
-                                     .reopen_weight = 0,
-                                     .resize_weight = 0,
-                                     .delete_weight = 0,
-                                     .second_attach_weight = 0,
-                                     .late_evacuation_weight = 0,
-                                     .client_exit_weight = 0,
-                                     .migration_weight = 0};
-
 // The zone loses power, and an operator promotes the primary before `mirror` returns.
 void promote_primary(WorkloadFixture& fixture, PairId id, ServerHost& primary, ServerHost& mirror) {
   primary.power_off();
