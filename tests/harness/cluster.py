@@ -201,6 +201,15 @@ class Cluster:
         wait_until(
             lambda: not self.get_recovery_status(zone)["queued_count"], "no copy is queued")
 
+    def wait_for_current_standby(self, name: str) -> str:
+        """Returns the name of the standby's server."""
+        def find_server() -> Any:
+            volume = self.get_volume(name)
+            is_current = (volume["standby_status"] or {}).get("state") == "current"
+            return is_current and volume["standby_server"]
+
+        return str(wait_until(find_server, f"the standby of {name} is current", 60))
+
     def disable_standbys(self, zone: str = "a") -> None:
         """For a test that counts copied bytes, or whose volumes must have only two replicas."""
         self.cli.run("recovery", "configure", "--zone", zone, "--standby", "off")

@@ -55,19 +55,28 @@ def test_everything_survives_an_outage_of_all_processes(start_cluster, outage):
 
 @pytest.mark.exclusive  # A delayed server would correctly be replaced by a copy.
 @pytest.mark.parametrize("outage", ["down", "kill"])
-def test_outage_of_all_processes_causes_no_copy(start_cluster, outage):
+@pytest.mark.parametrize("has_standby", [True, False])
+def test_outage_of_all_processes_causes_no_copy(start_cluster, outage, has_standby):
     cluster = start_cluster(zones=1, servers_per_zone=3)
-    cluster.disable_standbys()
-    cluster.create_volume("volume", VOLUME_SIZE)
+    if not has_standby:
+        cluster.disable_standbys()
+    volume = cluster.create_volume("volume", VOLUME_SIZE)
     uri = cluster.attach_volume("volume")
     for seed in range(2):
         content = write_volume(uri, seed)
+        if has_standby:
+            cluster.wait_for_current_standby("volume")
         if outage == "kill":
             cluster.kill_processes(*(process.name for process in cluster.list_processes()))
         cluster.stop()
         cluster.start()
         assert read_volume(uri) == content
-    assert cluster.get_recovery_status()["copied_bytes_total"] == 0
+        recovered = cluster.wait_for_health("volume")
+        assert {recovered["primary"], recovered["mirror"]} == {volume["primary"], volume["mirror"]}
+    if has_standby:
+        cluster.wait_for_current_standby("volume")
+    else:
+        assert cluster.get_recovery_status()["copied_bytes_total"] == 0
 
 
 def test_new_volume_reads_as_zeros_where_a_deleted_one_was(start_cluster):

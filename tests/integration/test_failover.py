@@ -91,9 +91,12 @@ def test_qemu_img_compares_equal_after_the_primary_is_killed(cluster, tmp_path):
 
 
 def test_write_waits_for_the_mirror_when_the_budget_is_zero(cluster):
-    cluster.disable_standbys()
-    cluster.set_budget("0")
+    """A current standby is no second copy until its cutover, which needs a grant."""
     volume, _, handle, data = create_full_volume(cluster)
+    cluster.wait_for_current_standby("volume")
+    cluster.set_budget("0")
+    wait_until(lambda: cluster.get_recovery_status()["granted_bytes_per_second"] == 0,
+               "the standby's grant has ended")
     cluster.kill_processes(volume["mirror"])
     cluster.wait_for_health("volume", "degraded")
 
@@ -109,7 +112,7 @@ def test_write_waits_for_the_mirror_when_the_budget_is_zero(cluster):
     assert poll_command(handle, write, timeout_seconds=30)
     recovered = cluster.wait_for_health("volume")
     assert {recovered["primary"], recovered["mirror"]} == {volume["primary"], volume["mirror"]}
-    assert cluster.get_recovery_status()["copied_bytes_total"] == 0
+    assert cluster.get_recovery_status()["copied_bytes_total"] == status["copied_bytes_total"]
     assert read_range(handle, VOLUME_SIZE) == block + data[len(block):]
 
 

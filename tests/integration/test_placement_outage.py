@@ -2,10 +2,31 @@
 
 import time
 
-from harness import MIB, connect_nbd, generate_data, wait_until, write_range
+import pytest
+
+from harness import MIB, connect_nbd, generate_data, read_range, wait_until, write_range
 
 
-def test_writer_resumes_within_the_configured_budget_while_placement_is_down(start_cluster):
+@pytest.mark.parametrize("role", ["primary", "mirror"])
+def test_standby_replaces_a_member_that_fails_with_placement(start_cluster, role):
+    cluster = start_cluster(servers_per_zone=6)
+    volume = cluster.create_volume("volume", 32 * MIB)
+    handle = connect_nbd(cluster.attach_volume("volume"))
+    data = generate_data(32 * MIB)
+    write_range(handle, data)
+    standby_server = cluster.wait_for_current_standby("volume")
+    names = [process.name for process in cluster.list_processes("placement")]
+
+    cluster.kill_processes(*names, volume[role])
+    write_range(handle, data[:4096])
+    cluster.start_processes(*names)
+    recovered = cluster.wait_for_health("volume", excluded_server=volume[role])
+    assert recovered["mirror"] == standby_server
+    cluster.kill_processes(recovered["primary"])
+    assert read_range(handle, len(data)) == data
+
+
+def test_full_copy_stays_within_the_configured_budget_while_placement_is_down(start_cluster):
     cluster = start_cluster(recovery_budget="8MiB/s")
     cluster.disable_standbys()
     volume = cluster.create_volume("volume", 32 * MIB)

@@ -31,10 +31,12 @@ def wait_for_relay(cluster, is_relayed):
 
 def test_agent_relays_until_the_link_heals_and_not_with_a_budget_of_zero(start_cluster):
     cluster = start_cluster(netns=True)
-    cluster.disable_standbys()
     firewall = create_firewall(cluster)
-    assert not cluster.create_volume("volume")["is_relayed"]
+    volume = cluster.create_volume("volume")
+    assert not volume["is_relayed"]
     handle = connect_nbd(cluster.attach_volume("volume"))
+    write_range(handle, generate_data(MIB, seed=1))
+    cluster.wait_for_current_standby("volume")
     firewall.set_partitioned(cluster.list_processes("server"))
     data = generate_data(16 * MIB)
     write_range(handle, data)
@@ -50,8 +52,10 @@ def test_agent_relays_until_the_link_heals_and_not_with_a_budget_of_zero(start_c
 
     firewall.set_partitioned([])
     wait_for_relay(cluster, False)
-    assert cluster.get_recovery_status()["copied_bytes_total"] == 0
-    cluster.kill_processes(cluster.get_volume("volume")["primary"])
+    cluster.wait_for_current_standby("volume")
+    healed = cluster.get_volume("volume")
+    assert {healed["primary"], healed["mirror"]} == {volume["primary"], volume["mirror"]}
+    cluster.kill_processes(healed["primary"])
     assert read_range(handle, len(data) + 4 * KIB) == data + data[:4 * KIB]
 
 
