@@ -26,10 +26,9 @@ void PinLedger::set_credit(Replica& replica, std::uint64_t byte_count) {
       (count == 0 && replica.get_record().pin_credit_count() > 0)) {
     replicas_.log_pin_credit(replica, count);
   }
+  unrestored_bytes_.erase(id);
   if (byte_count == old_bytes) return;
-  total_bytes_ += byte_count - old_bytes;
-  store_.set_pin_credit(
-      std::min(store_.get_pin_credit() + subtract_saturating(byte_count, old_bytes), total_bytes_));
+  store_.set_pin_credit(store_.get_pin_credit() + byte_count - old_bytes);
   credits_[id] = byte_count;
 }
 
@@ -37,24 +36,40 @@ void PinLedger::use_credit(PairId id, std::uint64_t byte_count) {
   byte_count = std::min(byte_count, get_credit(id));
   if (byte_count == 0) return;
   credits_[id] -= byte_count;
-  total_bytes_ -= byte_count;
-  store_.set_pin_credit(subtract_saturating(store_.get_pin_credit(), byte_count));
+  store_.set_pin_credit(store_.get_pin_credit() - byte_count);
 }
 
 void PinLedger::restore_credit(const Replica& replica) {
   const std::uint64_t byte_count = replica.get_record().pin_credit_count() * kChunkSize;
   if (byte_count == 0 || !replica.is_member() || is_bug_injected("volatile_pin_credit")) return;
-  credits_[replica.get_id()] = byte_count;
-  total_bytes_ += byte_count;
-  store_.set_pin_credit(store_.get_pin_credit() +
-                        std::min(byte_count, round_down(store_.get_free_bytes(), kChunkSize)));
+  unrestored_bytes_[replica.get_id()] = byte_count;
+  fill_restored_credits();
+}
+
+// The provisioned limit is not known yet, and did not apply to a credit on an overcommitted disk.
+void PinLedger::fill_restored_credits() {
+  std::uint64_t lacking_bytes = 0;
+  for (auto entry = unrestored_bytes_.begin(); entry != unrestored_bytes_.end();) {
+    auto& [id, byte_count] = *entry;
+    const std::uint64_t added_bytes =
+        std::min(byte_count, round_down(store_.get_physical_free_bytes(), kChunkSize));
+    store_.set_pin_credit(store_.get_pin_credit() + added_bytes);
+    credits_[id] += added_bytes;
+    byte_count -= added_bytes;
+    lacking_bytes += byte_count;
+    entry = byte_count == 0 ? unrestored_bytes_.erase(entry) : std::next(entry);
+  }
+  // A shard starts with only its part of the pool's free space.
+  while (lacking_bytes >= kChunkSize && !store_.request_physical_bytes(lacking_bytes) &&
+         store_.get_physical_free_bytes() < lacking_bytes) {
+    lacking_bytes /= 2;
+  }
 }
 
 void PinLedger::forget_replica(PairId id) {
-  const auto entry = credits_.extract(id);
-  if (!entry) return;
-  total_bytes_ -= entry.mapped();
-  store_.set_pin_credit(std::min(store_.get_pin_credit(), total_bytes_));
+  unrestored_bytes_.erase(id);
+  if (const auto entry = credits_.extract(id))
+    store_.set_pin_credit(store_.get_pin_credit() - entry.mapped());
 }
 
 void PinLedger::expect_snapshots(PairId id, std::uint64_t byte_count) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
 
 #include "replication/replica.h"
@@ -25,6 +26,8 @@ class PinLedger {
   void use_credit(PairId id, std::uint64_t byte_count);
   // After a restart. The record does not say what is left, so the disk may have less.
   void restore_credit(const Replica& replica);
+  // Call before any allocation. Gives free space to the restored credits that still lack some.
+  void fill_restored_credits();
   void forget_replica(PairId id);
 
   // A move's target fetches its snapshots after the cutover, and they will pin `byte_count` bytes.
@@ -36,9 +39,9 @@ class PinLedger {
  private:
   Store& store_;
   ReplicaTable& replicas_;
-  absl::flat_hash_map<PairId, std::uint64_t> credits_;
+  absl::flat_hash_map<PairId, std::uint64_t> credits_;  // Their sum is Store::get_pin_credit().
+  std::map<PairId, std::uint64_t> unrestored_bytes_;
   absl::flat_hash_map<PairId, std::uint64_t> expected_pinned_bytes_;
-  std::uint64_t total_bytes_ = 0;  // Above the store's figure only while credits are restored ones.
 };
 
 }  // namespace bulkhead

@@ -63,7 +63,6 @@ Status ReplicaTable::load_replicas() {
     recover_snapshot_record(replica);
     if (replica.get_consistent_prefix()) space_.set_volume_health(id, VolumeHealth::kUnknown);
     space_.get_pins().restore_credit(replica);
-    space_.resize_replica(replica, Eviction::kNone);
     if (replica.get_record().has_markers()) import_markers(replica);
     if (damage && damage->affects(id) && !is_bug_injected("trust_damaged_log")) {
       spdlog::warn("volume {}: a damaged log batch was dropped; this replica is unverified",
@@ -74,6 +73,8 @@ Status ReplicaTable::load_replicas() {
       save_record(replica);
     }
   }
+  // The pin credits come first, because they are for accepted writes.
+  for (auto& [id, replica] : replicas_) space_.resize_replica(replica, Eviction::kNone);
   if (damage) store_.clear_log_damage();
   importer_.import_preserved_heads();
   return {};

@@ -31,6 +31,7 @@ void SnapshotSpace::adjust_pin_credit(Replica& replica, const pb::CreditRequest&
   const std::uint64_t target_bytes = round_down(request.target_bytes(), kChunkSize);
   if (request.may_shrink()) return pins.set_credit(replica, std::min(credit_bytes, target_bytes));
   get_account(replica);  // For is_low().
+  pins.fill_restored_credits();
   const std::uint64_t needed_bytes =
       subtract_saturating(round_up(request.needed_bytes(), kChunkSize), credit_bytes);
   SpaceManager& space = replicas_.get_space();

@@ -227,6 +227,7 @@ bool SpaceManager::has_free_space(Demand demand) const {
 }
 
 void SpaceManager::adjust_credit(const Replica& replica, const pb::CreditRequest& request) {
+  pins_.fill_restored_credits();
   const PairId id = replica.get_id();
   const StoredReplica& stored = replica.get_stored();
   const std::optional<std::uint64_t> credit_bytes = store_.get_credit(id);
@@ -284,6 +285,7 @@ std::uint64_t SpaceManager::compute_unwritten_bytes() const {
 }
 
 bool SpaceManager::make_room(std::uint64_t byte_count, PairId spared_id) {
+  pins_.fill_restored_credits();
   if (store_.request_free_bytes(byte_count)) return false;
   while (store_.get_free_bytes() < byte_count) {
     if (!evict_for_allocation({byte_count, byte_count}, Eviction::kStandbys, spared_id))
@@ -293,6 +295,7 @@ bool SpaceManager::make_room(std::uint64_t byte_count, PairId spared_id) {
 }
 
 bool SpaceManager::make_physical_room(std::uint64_t byte_count, PairId spared_id) {
+  pins_.fill_restored_credits();
   if (store_.request_physical_bytes(byte_count)) return false;
   while (store_.get_physical_free_bytes() < byte_count) {
     if (!evict_for_allocation({0, byte_count}, Eviction::kStandbys, spared_id)) return false;
@@ -348,9 +351,8 @@ bool SpaceManager::make_room_for_write(const Replica& replica, ByteRange range, 
   const std::uint64_t pinned_bytes = store_.compute_newly_pinned_bytes(id, range);
   const std::uint64_t uncredited_bytes = store_.compute_uncredited_bytes(id, range, is_trim);
   if (uncredited_bytes > 0 && replica.is_intact()) ++uncredited_write_count_;
-  // Restored credits share what the store had free.
-  const std::uint64_t credited_bytes =
-      std::min({pinned_bytes, pins_.get_credit(id), store_.get_pin_credit()});
+  pins_.fill_restored_credits();
+  const std::uint64_t credited_bytes = std::min(pinned_bytes, pins_.get_credit(id));
   const std::uint64_t other_bytes = pinned_bytes - credited_bytes;
   if (make_room(other_bytes, id) &&
       (uncredited_bytes == 0 || make_physical_room(other_bytes + uncredited_bytes, id)) &&
@@ -632,6 +634,7 @@ void SpaceManager::remove_missing_replica(const pb::VolumeConfig& config) {
 
 Status SpaceManager::allocate(Demand demand, Eviction eviction,
                               absl::FunctionRef<Status()> allocation) {
+  pins_.fill_restored_credits();
   // The store takes the rows of an unreserved replica for free space.
   if (compute_last_copy_row_bytes() > 0 && demand.physical_bytes > compute_physical_room()) {
     query_last_copies();
@@ -847,6 +850,7 @@ void SpaceManager::schedule_allocations() {
 
 void SpaceManager::retry_allocations() {
   update_provisioning_limit();  // The pool's first step brings the other shards' figures.
+  pins_.fill_restored_credits();
   for (const PairId id : std::exchange(undersized_ids_, {})) {
     Replica* replica = replicas_.find_replica(id);
     if (replica == nullptr || !replica->is_member()) continue;

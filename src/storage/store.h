@@ -319,7 +319,7 @@ class Store {
     return get_capacity() - get_provisioned_bytes() - get_pinned_bytes();
   }
   // Takes this much of both accounts, like pinned bytes, until it is lowered just before the writes
-  // that pin it. A rise must be within get_free_bytes(). It is not stored.
+  // that pin it. A rise must be within get_physical_free_bytes(). It is not stored.
   virtual void set_pin_credit(std::uint64_t byte_count) = 0;
   [[nodiscard]] virtual std::uint64_t get_pin_credit() const = 0;
   // Whether a snapshot, a clone or a retained image may share rows with the head.

@@ -373,6 +373,44 @@ TEST_F(PinCreditTest, RestartedMirrorKeepsTheSpaceForTheWriteThatItMissed) {
   EXPECT_EQ(get_store(1).get_pinned_bytes(), 2 * kChunkSize);
 }
 
+// A restarted node does not know yet that its disk is exempt from the provisioned limit.
+TEST_F(PinCreditTest, RestartedMirrorRestoresItsCreditOnADiskThatIsProvisionedBeyondItsCapacity) {
+  create_snapshot(1);
+  for (Server& server : servers) server.grants.set_overcommit_ratio(4);
+  world.run_for(2s);
+  pb::ReplicaRecord record;
+  record.mutable_config()->set_volume_id(kFillerId);
+  record.set_is_staged_origin(true);
+  ASSERT_TRUE(
+      get_store(1).create_replica(kFillerId, 8 * kThinSize, record.SerializeAsString(), kMiB).ok());
+  write_chunks(0, 1, 'b');
+  strand_write(volume_, get_block(1), 'b');
+  restart_server(1);
+  Store& store = get_store(1);
+  ASSERT_TRUE(store.set_credit(kFillerId, store.get_physical_free_bytes() + kMiB, false).ok());
+  ASSERT_EQ(store.get_physical_free_bytes(), 0);
+  world.get_fabric().heal();
+  EXPECT_TRUE(world.run_until([&] { return find_replica(1)->is_paired(); }, 20s));
+}
+
+// The logged count is the highest that the credit has had.
+TEST_F(PinCreditTest, RestoredCreditThatTheDiskLacksTakesNoOtherMembersSpace) {
+  create_snapshot(1);
+  world.run_for(4s);
+  world.get_fabric().block_link(get_host(0), get_host(1));
+  world.get_fabric().block_link(get_host(1), get_host(0));
+  get_node(1).get_replicas().log_pin_credit(*find_replica(1), /*chunk_count=*/8);
+  fill_disk(1, /*kept_bytes=*/2 * kChunkSize);
+  world.run_for(1s);
+  restart_server(1);
+  SpaceManager& space = get_node(1).get_replicas().get_space();
+  EXPECT_EQ(space.get_pins().get_credit(kVolumeId), get_store(1).get_pin_credit());
+  // Space that becomes free goes to that credit first.
+  get_store(1).delete_replica(kFillerId);
+  EXPECT_FALSE(space.make_room(get_store(1).get_free_bytes()));
+  EXPECT_EQ(get_store(1).get_pin_credit(), 8 * kChunkSize);
+}
+
 TEST_F(PinCreditTest, RemirrorLeavesTheLastProvisionedBytesToWritesThatPin) {
   ASSERT_TRUE(get_store(2).create_replica(kFillerId, 3 * kThinSize, "", kMiB).ok());
   promote_copy(/*may_overcommit=*/false);
