@@ -146,7 +146,8 @@ void Replica::adopt_config(const pb::VolumeConfig& config) {
     promote_kept_copy(config);
     state = ReplicaState::kMember;
   } else if (is_candidate()) {
-    if (is_named || config.retained_node_id() == node_id_) {
+    // A former member is never evicted, so it needs a reservation.
+    if (is_named || (config.retained_node_id() == node_id_ && stored_.is_reserved)) {
       state = promote_candidate(config) ? ReplicaState::kMember : ReplicaState::kPartialMember;
     } else if (is_complete_copy() && config.epoch() > get_epoch()) {
       // It has lost its race, and keeps its chunks for the next attempt.

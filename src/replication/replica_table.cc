@@ -75,6 +75,12 @@ Status ReplicaTable::load_replicas() {
   }
   // The pin credits come first, because they are for accepted writes.
   for (auto& [id, replica] : replicas_) space_.resize_replica(replica, Eviction::kNone);
+  // 0.5.0 turned the standby on a retained node into a former member, without a reservation.
+  for (const PairId id : store_.list_replicas()) {
+    const Replica* replica = find_replica(id);
+    if (replica != nullptr && replica->is_former_member() && !replica->get_stored().is_reserved)
+      convert_to_candidate(*replica, {}, ReplicaState::kCachedCopy);
+  }
   if (damage) store_.clear_log_damage();
   importer_.import_preserved_heads();
   return {};
@@ -132,7 +138,7 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
   if (replica->is_candidate() && replica->is_promoted_by(config) && !prepare_promotion(*replica))
     return space_.add_missing_replica(config);
   // An old disk may hold an incomplete standby that has since become a member.
-  if (is_named_by(config) && !space_.try_reserve_replica(id, Eviction::kAllCandidates)) {
+  if (is_named_by(config) && !(space_.is_provisioning_limited() ? space_.try_reserve_replica(id, Eviction::kAllCandidates) : space_.try_reserve_rows(id))) {
     BULKHEAD_CHECK(try_delete_replica(*replica, Cause::kEviction), "pair {:016x}", id);
     return apply_config(config, source);
   }

@@ -82,6 +82,7 @@ class SpaceManager {
   }
   // Above 1, placement alone limits the provisioned space.
   void set_overcommit_ratio(double ratio);
+  [[nodiscard]] bool is_provisioning_limited() const { return is_provisioning_limited_; }
   [[nodiscard]] double get_overcommit_ratio() const { return overcommit_ratio_; }
   // Whether the disk is overcommitted, and members may take less than `percent` of its capacity.
   [[nodiscard]] bool is_room_below(std::uint64_t percent) const {

@@ -152,6 +152,38 @@ TEST_F(StandbySpaceTest, NeverBecomesAMemberWithoutAReservation) {
   EXPECT_NE(get_replicas().get_space().find_missing_replica(kVolumeId), nullptr);
 }
 
+// An old disk holds a standby of a volume whose member it has been since.
+TEST_F(StandbySpaceTest, YieldsToAMembersWriteOnARetainedNode) {
+  complete_standby();
+  servers[0].grants.clear_copies();
+  world.run_for(1s);
+  add_other_member();
+  config.set_retained_node_id(get_store().get_node_id());
+  commit_epoch(0, 1, {2});
+  world.run_for(100ms);
+  ASSERT_EQ(find_replica(2)->get_epoch(), config.epoch());
+  fill_other_member();
+  EXPECT_EQ(find_replica(2), nullptr);
+}
+
+TEST_F(StandbySpaceTest, StoredFormerMemberWithoutAReservationYieldsToAMembersWrite) {
+  complete_standby();
+  servers[0].grants.clear_copies();
+  world.run_for(1s);
+  add_other_member();
+  pb::ReplicaRecord record = find_replica(2)->get_record();
+  record.mutable_config()->set_retained_node_id(get_store().get_node_id());
+  record.clear_copy_progress();
+  encode_state(ReplicaState::kPartialFormerMember, record);
+  get_store().set_replica_metadata(kVolumeId, record.SerializeAsString());
+  world.run_for(100ms);
+  for (const std::size_t index : {0, 1, 2}) kill_server(index);
+  start_server(2);
+  ASSERT_TRUE(world.run_until([&] { return find_replica(2) != nullptr; }, 10s));
+  fill_other_member();
+  EXPECT_EQ(find_replica(2), nullptr);
+}
+
 TEST_F(StandbySpaceTest, ReservedStandbyOutlastsItsGrantAndYieldsToNoCopy) {
   config.mutable_placement_rules()->set_standby(pb::PlacementRules::RESERVED);
   commit_epoch(0, 1, {0, 1});
