@@ -35,6 +35,10 @@ struct DiskState {
   int large_write_count = 0;  // Those that kernel threads are running.
   // Of durable writes and flushes that wait for the results of the operations that overlapped them.
   SlotTable<Disk::Completion> unconfirmed_completions = {};
+
+  [[nodiscard]] bool may_lack_space() const {
+    return waits_for_space || (file->discards && !file->is_device);
+  }
 };
 
 struct Operation {
@@ -96,9 +100,10 @@ bool is_interruption(int result) {
   return result == -EINTR || result == -EAGAIN || result == -ECANCELED;
 }
 
-bool must_wait_for_space(const Operation& operation, int result) {
+// The file system's refusal of a write that does not flush. It has dropped nothing.
+bool is_lack_of_space(const Operation& operation, int result) {
   return (result == -ENOSPC || result == -EDQUOT) && operation.kind == Operation::Kind::kWrite &&
-         operation.disk->waits_for_space;
+         operation.disk->may_lack_space();
 }
 
 Status begin_attempt(Operation& operation) {
@@ -112,10 +117,11 @@ Status begin_attempt(Operation& operation) {
 Status end_attempt(const Operation& operation, int result) {
   if (result == 0 && operation.remaining_size > 0) result = -ENODATA;  // The file was truncated.
   Status status;
-  if (result < 0 && !is_interruption(result) && !must_wait_for_space(operation, result))
+  const bool lacks_space = is_lack_of_space(operation, result);
+  if (result < 0 && !is_interruption(result) && !(lacks_space && operation.disk->waits_for_space))
     status = operation.describe_failure(-result);
   if (operation.kind != Operation::Kind::kRead)
-    operation.get_tracker().end_operation(operation.tracker_id, status);
+    operation.get_tracker().end_operation(operation.tracker_id, lacks_space ? Status() : status);
   return status;
 }
 
@@ -317,7 +323,7 @@ class FileDisk final : public Disk {
                    "offset={} size={} disk size={}", offset, size, get_size());
     // With RWF_DSYNC, ENOSPC may be the result of the flush, which can have dropped earlier writes
     // and must not be repeated (journal/no-space-from-a-durable-write.md).
-    const bool needs_flush = flags == RWF_DSYNC && state_->waits_for_space && !is_in_memory();
+    const bool needs_flush = flags == RWF_DSYNC && state_->may_lack_space() && !is_in_memory();
     start_operation(std::make_unique<Operation>(
         Operation{state_, kind, needs_flush ? 0 : flags, needs_flush, range_.offset + offset, size,
                   std::move(buffers), std::move(vectors), std::move(completion)}));

@@ -44,7 +44,8 @@ Status preallocate_disk_file(const DiskFile& file);
 bool is_unlinked(const DiskFile& file);
 
 // A Disk over the block-aligned `range` of `file`, so that each shard has its own. After a
-// failed write or flush on one of them, all writes and flushes of `file` fail.
+// failed write or flush on one of them, all writes and flushes of `file` fail. A write
+// that finds no space in a sparse file is the exception.
 std::unique_ptr<Disk> create_file_disk(EventLoop& loop, std::shared_ptr<const DiskFile> file,
                                        ByteRange range);
 

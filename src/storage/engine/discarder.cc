@@ -44,7 +44,8 @@ Abandonment Discarder::decide_abandonment(const Record& record) const {
   const auto has_lineage = [&](const std::vector<LineageId>& ids) {
     return std::ranges::count(ids, lineage.get_id()) > 0;
   };
-  if (!lineage.get_images().empty() || std::ranges::any_of(protected_ids_, has_lineage))
+  // The deleted snapshots that clones keep read none of the freed rows.
+  if (!lineage.get_live_slots().empty() || std::ranges::any_of(protected_ids_, has_lineage))
     return Abandonment::kNever;
   return has_lineage(evicted_ids_) ? Abandonment::kOnceRecorded : Abandonment::kImmediately;
 }

@@ -380,6 +380,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   // An older program must refuse the disk before the log holds a record that it would take for
   // torn.
   Status upgrade_superblock() {
+    // Unlike the second copies, the remaining writes are required.
+    if (!is_read_only_ && disk_.can_discard()) disk_.enable_waiting_for_space();
     if (is_read_only_ || state_->superblock.format_version == kFormatVersion) return patch_log();
     state_->superblock.format_version = kFormatVersion;
     return write_then(0, encode_superblock(state_->superblock), &Recovery::patch_log);

@@ -142,6 +142,21 @@ TEST_P(FileDiskTest, DurableWriteThatMayWaitForSpaceHasItsOwnFlush) {
   EXPECT_TRUE(get_message(wait_for_completion(write_block)).starts_with("cannot flush"));
 }
 
+// A store's recovery goes on without the second copy of its metadata.
+TEST_P(FileDiskTest, WriteThatFindsNoSpaceInASparseFileFailsNoOtherWrite) {
+  const auto file = std::make_shared<DiskFile>();
+  file->path = "/dev/full";
+  file->descriptor = FileDescriptor(::open("/dev/full", O_RDWR | O_CLOEXEC));
+  file->size = kMiB;
+  file->discards = true;
+  const auto disk = create_file_disk(*loop_, file, {0, kMiB});
+  EXPECT_FALSE(wait_for_completion([&](auto done) {
+                 disk->write(0, {Buffer::allocate_zeroed(kBlockSize)}, Disk::Durability::kDurable,
+                             std::move(done));
+               }).ok());
+  EXPECT_EQ(file->write_tracker.get_status(), Status());
+}
+
 TEST_P(FileDiskTest, FileIsUnlinkedOnceItHasNoName) {
   const auto file = open_disk_file(options_).value();
   std::filesystem::rename(options_.path, directory_ / "renamed");

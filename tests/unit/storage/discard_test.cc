@@ -190,6 +190,20 @@ TEST_P(ReplacedByCloneTest, PowerLossOnAFullDiskKeepsTheReplicaOrItsClone) {
 
 INSTANTIATE_TEST_SUITE_P(DurableStepCount, ReplacedByCloneTest, testing::Range(0, 5));
 
+TEST_F(DiscardTest, FullDiskGetsBackWhatNoCloneOfAPurgedReplicaReads) {
+  const ImageId snapshot(kLargeId, SnapshotId(1));
+  store_->write_zeros(kLargeId, {kMiB, kLargeSize - kMiB});
+  ASSERT_TRUE(store_->create_snapshot(snapshot, "").ok());
+  ASSERT_TRUE(store_->clone_replica(snapshot, PairId(3), kLargeSize, "").ok());
+  for (std::uint64_t offset = 0; offset < kLargeSize; offset += kChunkSize)
+    store_.write(kLargeId, offset, Tags(kBlocksPerChunk, 1));
+  ASSERT_EQ(count_large_bytes(), kLargeSize + kMiB);
+  store_.medium.get_options().is_full = true;
+  store_->purge_replica(kLargeId);
+  EXPECT_EQ(count_large_bytes(), kMiB);
+  EXPECT_EQ(store_.read(PairId(3), 0, kBlocksPerChunk), Tags(kBlocksPerChunk, 1));
+}
+
 TEST_F(DiscardTest, FullDiskKeepsWhatACloneOfAPurgedReplicaReads) {
   const ImageId snapshot(kLargeId, SnapshotId(1));
   ASSERT_TRUE(store_->create_snapshot(snapshot, "").ok());
