@@ -1,6 +1,7 @@
 #include "replication/credit_manager.h"
 
 #include "common/injected_bug.h"
+#include "common/saturating.h"
 #include "protocol/credit_limits.h"
 
 namespace bulkhead {
@@ -45,6 +46,13 @@ bool may_have_empty_rows(const Store& store, PairId id) {
   const SnapshotSizes sizes = store.compute_snapshot_sizes(id);
   return store.get_head_row_bytes(id) + store.get_pinned_bytes(id) >
          sizes.held_bytes + sizes.unshared_bytes;
+}
+
+// Only a pair frees rows, and a member keeps a credit of them.
+std::uint64_t compute_reclaimable_bytes(const Store& store, const Replica& replica) {
+  if (!replica.is_paired() || replica.is_being_listed()) return 0;
+  return subtract_saturating(store.compute_trimmed_bytes(replica.get_id()),
+                             get_credit_floor(replica.get_config().size_bytes()));
 }
 
 }  // namespace
@@ -231,9 +239,13 @@ void CreditManager::serve_request(Replica& replica, const pb::CreditRequest& req
   if (request.freed_trim_sequence() != 0 && request.first_index() < stored.size / kChunkSize &&
       !replica.is_being_listed()) {
     const std::uint64_t offset = request.first_index() * kChunkSize;
+    const std::uint64_t old_bytes = compute_reclaimable_bytes(store_, replica);
     store_.free_trimmed_rows(
         id, {offset, std::min(KnownRows::kQueryChunkCount * kChunkSize, stored.size - offset)},
         std::min(Sequence(request.freed_trim_sequence()), stored.committed_sequence));
+    TrimLedger& trims = replicas_.get_space().get_trims();
+    trims.set_shard_bytes(subtract_saturating(
+        trims.get_shard_bytes() + compute_reclaimable_bytes(store_, replica), old_bytes));
   }
   request.is_for_pins() ? snapshot_space_.adjust_pin_credit(replica, request)
                         : replicas_.get_space().adjust_credit(replica, request);
@@ -327,9 +339,18 @@ void CreditManager::update_replica(PairId id) {
 
 void CreditManager::request_reclaims() {
   reclaim_timer_.start(kReviewInterval, [this] { request_reclaims(); });
-  if (!replicas_.get_space().is_room_below(kReclaimRoomPercent)) return;
+  SpaceManager& space = replicas_.get_space();
+  std::uint64_t trimmed_bytes = 0;
+  for (const auto& [id, replica] : replicas_.get_replicas())
+    trimmed_bytes += compute_reclaimable_bytes(store_, replica);
+  space.get_trims().set_shard_bytes(trimmed_bytes);
+  const bool is_room_low = space.is_room_below(kReclaimRoomPercent);
+  if (!is_room_low && !space.get_trims().is_reclaim_requested()) return;
   for (auto& [id, replica] : replicas_.get_replicas()) {
-    if (!replica.is_paired() || !may_have_empty_rows(store_, id)) continue;
+    if (!replica.is_paired() || !(is_room_low ? may_have_empty_rows(store_, id)
+                                              : compute_reclaimable_bytes(store_, replica) > 0)) {
+      continue;
+    }
     if (replica.is_primary()) {
       begin_reclaim(replica, replica.get_progress().credits.get_member(/*is_mirror=*/false));
       continue;

@@ -61,7 +61,7 @@ class CreditManager {
   void schedule_review(PairId id);
   // Returns whether the pair needs another review.
   bool review_credits(Replica& replica);
-  // Has the primaries free the rows of trimmed chunks while this disk is low.
+  // Counts the rows of trimmed chunks, and has the primaries free them if this disk needs them.
   void request_reclaims();
   void begin_reclaim(Replica& replica, Member& member);
   void schedule_reclaim_step(Replica& replica, Member& member, Duration delay);

@@ -32,6 +32,8 @@ constexpr Duration kLackingCreditLifetime = std::chrono::milliseconds(500);
 // Standbys leave the members' credits free, up to this part of the capacity. The reservation of a
 // whole size may never be written.
 constexpr std::uint64_t kRowMarginDivisor = 32;
+// An allocation that leaves less than this part of the capacity unused has trimmed rows freed.
+constexpr std::uint64_t kReclaimMarginDivisor = 8;
 // The evidence for this many victims is requested together, so that only the first eviction waits.
 constexpr std::size_t kQueriedVictimCount = 16;
 // Longer than the interval at which a credit is requested again.
@@ -157,6 +159,15 @@ std::uint64_t SpaceManager::compute_physical_room() const {
                              disk.other_committed_bytes + compute_committed_bytes());
 }
 
+std::uint64_t SpaceManager::compute_reported_room() const {
+  return std::min(compute_physical_room() + trims_.get_disk_bytes(),
+                  store_.get_disk_space().capacity_bytes);
+}
+
+std::uint64_t SpaceManager::compute_stored_bytes() const {
+  return subtract_saturating(compute_committed_bytes(), trims_.get_shard_bytes());
+}
+
 // Without overcommitted replicas and last copies, the physical space is never the smaller one.
 std::uint64_t SpaceManager::compute_unreserved_bytes() const {
   if (!is_provisioning_limited_) return compute_physical_room();
@@ -241,9 +252,9 @@ void SpaceManager::adjust_credit(const Replica& replica, const pb::CreditRequest
   std::uint64_t added_bytes =
       std::min(subtract_saturating(request.needed_bytes(), *credit_bytes), rest_bytes);
   if (added_bytes > room_bytes) {
-    lacking_credit_bytes_ = added_bytes - room_bytes;
+    lacking_credit_bytes_ = subtract_saturating(added_bytes - room_bytes, trims_.get_disk_bytes());
     credit_refused_at_ = runtime_.get_time();
-    query_last_copies();
+    handle_shortage(added_bytes - room_bytes);
     if (is_bug_injected("evict_member_for_credit")) delete_other_member(replicas_, id);
     return;
   }
@@ -269,7 +280,7 @@ std::uint64_t SpaceManager::compute_lacking_bytes() const {
     return byte_count;
   }
   // A purge for a shortage that it cannot end would be refused.
-  return is_room_below(kLowRoomPercent) ? 1 : 0;
+  return compute_room_shortage(kLowRoomPercent) > trims_.get_disk_bytes() ? 1 : 0;
 }
 
 std::uint64_t SpaceManager::compute_unwritten_bytes() const {
@@ -311,6 +322,7 @@ bool SpaceManager::has_unused_rows(std::uint64_t byte_count, std::uint64_t held_
 }
 
 bool SpaceManager::make_room_for_rows(std::uint64_t byte_count, std::uint64_t held_bytes) {
+  if (byte_count > 0) reclaim_ahead(byte_count);
   while (!has_unused_rows(byte_count, held_bytes)) {
     Victims victims = list_victims(Eviction::kStandbys, PairId());
     if (!victims.empty() && store_.get_physical_free_bytes() + held_bytes +
@@ -324,7 +336,7 @@ bool SpaceManager::make_room_for_rows(std::uint64_t byte_count, std::uint64_t he
     if (store_.get_physical_free_bytes() + held_bytes >= byte_count + kept_bytes) return true;
     // The pool's other shards may have the space.
     store_.request_physical_bytes(byte_count + kept_bytes - held_bytes);
-    query_last_copies();
+    handle_shortage(byte_count);
     return has_unused_rows(byte_count, held_bytes);
   }
   return true;
@@ -392,8 +404,11 @@ bool SpaceManager::retry_without_provisioning_limit(absl::FunctionRef<bool()> al
 // A message may take several installs into one chunk, and each asks for room for a new one.
 bool SpaceManager::make_room_for_standby() {
   if (file_system_free_bytes_ < kFileSystemStandbyBytes) return false;
+  reclaim_ahead(2 * kChunkSize);
   while (store_.get_unused_bytes() < 2 * kChunkSize) {
-    if (!evict_first_victim(list_victims(Eviction::kCaches, PairId()))) return false;
+    if (evict_first_victim(list_victims(Eviction::kCaches, PairId()))) continue;
+    handle_shortage(2 * kChunkSize);
+    return false;
   }
   return true;
 }
@@ -530,10 +545,11 @@ bool SpaceManager::evict_for_allocation(Demand demand, Eviction eviction, PairId
       is_last_copy(spared_id) ? get_uncommitted_row_bytes(spared_id) : 0;
   const std::uint64_t provisioned_shortage =
       subtract_saturating(demand.provisioned_bytes, store_.get_unprovisioned_bytes());
-  if (disk.other_committed_bytes + compute_remaining_bytes(ids) + demand.physical_bytes >
-          disk.capacity_bytes + own_bytes ||
-      provisioned_shortage > store_.compute_releasable_bytes(reserved_ids)) {
-    query_last_copies();
+  if (provisioned_shortage > store_.compute_releasable_bytes(reserved_ids)) return false;
+  if (const std::uint64_t lacking_bytes = subtract_saturating(
+          disk.other_committed_bytes + compute_remaining_bytes(ids) + demand.physical_bytes,
+          disk.capacity_bytes + own_bytes)) {
+    handle_shortage(lacking_bytes);
     return false;
   }
   // The eviction of an unreserved replica frees only physical space.
@@ -546,7 +562,16 @@ bool SpaceManager::evict_for_allocation(Demand demand, Eviction eviction, PairId
   return evict_first_victim(victims);
 }
 
-void SpaceManager::query_last_copies() {
+void SpaceManager::reclaim_ahead(std::uint64_t byte_count) {
+  if (store_.get_unused_bytes() < byte_count + store_.get_nominal_capacity() / kReclaimMarginDivisor)
+    trims_.request_reclaim();
+}
+
+void SpaceManager::handle_shortage(std::uint64_t lacking_bytes) {
+  if (lacking_bytes <= trims_.get_disk_bytes()) {
+    trims_.request_reclaim();
+    awaiting_until_ = runtime_.get_time() + kAwaitingLifetime;
+  }
   std::vector<PairId> ids;
   for (const PairId id : healths_.get_unavailable_ids()) {
     if (is_last_copy(id)) ids.push_back(id);
@@ -637,7 +662,7 @@ Status SpaceManager::allocate(Demand demand, Eviction eviction,
   pins_.fill_restored_credits();
   // The store takes the rows of an unreserved replica for free space.
   if (compute_last_copy_row_bytes() > 0 && demand.physical_bytes > compute_physical_room()) {
-    query_last_copies();
+    handle_shortage(demand.physical_bytes - compute_physical_room());
     return make_error(StatusCode::kResourceExhausted,
                       "the last copy of an unavailable volume occupies the {} bytes to allocate",
                       demand.physical_bytes);
@@ -732,7 +757,10 @@ Status SpaceManager::allocate_thin_candidate(const pb::ReplicaRecord& record,
            : 0);
   const std::uint64_t byte_count = std::min(row_bytes + credit_bytes, round_up(size, kChunkSize));
   const std::uint64_t held_bytes = is_new ? 0 : store_.find_replica(id)->get_committed_bytes();
-  if ((!is_size_free && data_bytes > compute_physical_room()) ||
+  const std::uint64_t lacking_bytes =
+      is_size_free ? 0 : subtract_saturating(data_bytes, compute_physical_room());
+  if (lacking_bytes > 0) handle_shortage(lacking_bytes);
+  if (lacking_bytes > 0 ||
       !make_physical_room(subtract_saturating(byte_count, held_bytes), id)) {
     return make_error(StatusCode::kResourceExhausted, "no space for the {} bytes of volume {}",
                       data_bytes, format_volume_id(id));

@@ -11,6 +11,7 @@
 #include "io/runtime.h"
 #include "replication/pin_ledger.h"
 #include "replication/replica.h"
+#include "replication/trim_ledger.h"
 #include "replication/volume_health.h"
 #include "storage/store.h"
 
@@ -47,7 +48,7 @@ class SpaceManager {
   // Without credits: the reserved space that holds no data, and that standbys may use meanwhile.
   [[nodiscard]] std::uint64_t compute_unwritten_bytes() const;
   // Whether an allocation that has just failed may succeed soon, because it waits for the pool (see
-  // Store::request_free_bytes()) or for the evidence that an eviction needs.
+  // Store::request_free_bytes()), for trimmed rows, or for the evidence that an eviction needs.
   [[nodiscard]] bool is_awaiting_space() const {
     return store_.is_awaiting_space() || runtime_.get_time() < awaiting_until_;
   }
@@ -75,6 +76,7 @@ class SpaceManager {
   void enable_credits();
   [[nodiscard]] bool has_credits() const { return has_credits_; }
   PinLedger& get_pins() { return pins_; }
+  TrimLedger& get_trims() { return trims_; }
   // What the member could state after a flush.
   [[nodiscard]] CreditStatement state_credits(const Replica& replica) const {
     return {replica.get_stored().last_sequence, store_.get_credit(replica.get_id()),
@@ -96,6 +98,9 @@ class SpaceManager {
   void adjust_credit(const Replica& replica, const pb::CreditRequest& request);
   // The physical space that members may still take, on the whole disk.
   [[nodiscard]] std::uint64_t compute_physical_room() const;
+  // That room and the committed bytes, as they would be without the rows of trimmed chunks.
+  [[nodiscard]] std::uint64_t compute_reported_room() const;
+  [[nodiscard]] std::uint64_t compute_stored_bytes() const;
   // What the disk lacks for the credit that it has just refused, or 0.
   [[nodiscard]] std::uint64_t get_lacking_credit_bytes() const;
   // What purges should free: that, or what an overcommitted disk lacks for kLowRoomPercent.
@@ -208,8 +213,11 @@ class SpaceManager {
   bool evict_first_victim(const Victims& victims);
   // Likewise, but only if evictions can make `demand` fit.
   bool evict_for_allocation(Demand demand, Eviction eviction, PairId spared_id = PairId());
-  // Call when an allocation is refused. Their volumes may have become available.
-  void query_last_copies();
+  // Call when an allocation is refused for `lacking_bytes` of physical space. Trimmed rows may cover
+  // them, and the volume of a last copy may have become available.
+  void handle_shortage(std::uint64_t lacking_bytes);
+  // Call before rows are taken. Trimmed rows are freed before a standby has to leave.
+  void reclaim_ahead(std::uint64_t byte_count);
   // The store has no row left for a member's write.
   void evict_for_row();
 
@@ -217,6 +225,7 @@ class SpaceManager {
   Store& store_;
   ReplicaTable& replicas_;
   PinLedger pins_{store_, replicas_};
+  TrimLedger trims_{runtime_, store_};
   VolumeHealthTable healths_{runtime_};
   std::map<PairId, pb::VolumeConfig> missing_replicas_;
   absl::btree_set<PairId> undersized_ids_;

@@ -139,9 +139,9 @@ void PlacementSession::send_report(std::uint64_t number) {
   SpaceManager& space = replicas_.get_space();
   report.set_provisioned_bytes(space.compute_reported_bytes() +
                                space.get_pins().compute_expected_bytes());
-  report.set_committed_bytes(space.compute_committed_bytes());
+  report.set_committed_bytes(space.compute_stored_bytes());
   if (space.has_credits()) {
-    report.set_thin_room_bytes(space.compute_physical_room());
+    report.set_thin_room_bytes(space.compute_reported_room());
   } else {
     report.set_unwritten_bytes(space.compute_unwritten_bytes());
   }

@@ -41,7 +41,7 @@ void SpaceReporter::fill_heartbeat(pb::Heartbeat& heartbeat) {
       std::max(replicas_.get_space().compute_reported_bytes(), member_bytes) - member_bytes);
   report.set_shared_purgeable_bytes(
       std::max(store_.compute_releasable_bytes(deleted_ids), separate_bytes) - separate_bytes);
-  report.set_committed_bytes(replicas_.get_space().compute_committed_bytes());
+  report.set_committed_bytes(replicas_.get_space().compute_stored_bytes());
   report.set_overcommit_ratio(replicas_.get_space().get_overcommit_ratio());
   report.set_lacking_bytes(space_.compute_lacking_bytes());
   for (const PairId id : space_.get_blocked_fetch_ids()) {

@@ -210,6 +210,12 @@ struct EvictableSpace {
   std::uint64_t kept_row_bytes = 0;            // Of the unreserved replicas that are no victims.
 };
 
+// The rows that Store::free_trimmed_rows() would free, and whether an allocation needs such rows.
+struct TrimmedSpace {
+  std::uint64_t byte_count = 0;
+  bool is_needed = false;
+};
+
 // What a shard knows of its disk ("Accounting" in docs/operating/disks.md). Up to 50 ms old.
 struct DiskSpace {
   std::uint64_t capacity_bytes = 0;
@@ -218,6 +224,7 @@ struct DiskSpace {
   std::uint64_t other_granted_bytes = 0;    // Free, and kept for a request.
   std::uint64_t other_committed_bytes = 0;  // Physical space that no eviction frees.
   std::uint64_t other_overcommitted_bytes = 0;
+  TrimmedSpace other_trimmed = {};
 };
 
 // What one attempt of a volume's operation needs on one shard.
@@ -307,6 +314,8 @@ class Store {
   // learns the whole disk's demand. It reserves nothing. Within an attempt the largest value
   // stays, and an empty `demand` withdraws it.
   virtual std::uint64_t publish_demand(VolumeId id, SpaceDemand demand) = 0;
+  // For the DiskSpace of the pool's other shards.
+  virtual void publish_trimmed_space(TrimmedSpace space) = 0;
   [[nodiscard]] virtual DiskSpace get_disk_space() const = 0;
   virtual void set_pool_handlers(PoolHandlers handlers) = 0;
   // The sum of Reservation::get_provisioned_bytes() over the replicas.
@@ -398,6 +407,8 @@ class Store {
   // `max_version`, which must be committed. Those of the head join the credit. An image that is
   // left without a row in a chunk raises its oldest_listable_sequence to that row's version.
   virtual void free_trimmed_rows(PairId id, ByteRange range, Sequence max_version) = 0;
+  // A lower bound on what that frees in the whole replica. Its time grows with the snapshots.
+  [[nodiscard]] virtual std::uint64_t compute_trimmed_bytes(PairId id) const = 0;
   // An upper bound on the physical space that a write, trim or install of `range` takes beyond the
   // credit and compute_newly_pinned_bytes(). The reservation then grows by itself.
   [[nodiscard]] virtual std::uint64_t compute_uncredited_bytes(PairId id, ByteRange range,

@@ -114,6 +114,8 @@ SpacePool::ProvisionedUsage SpacePool::publish_provisioned_usage(std::size_t ind
     others.reserved_bytes += member.provisioned.reserved_bytes;
     others.claimed_bytes += member.provisioned.claimed_bytes;
     others.overcommitted_bytes += member.provisioned.overcommitted_bytes;
+    others.trimmed.byte_count += member.provisioned.trimmed.byte_count;
+    others.trimmed.is_needed |= member.provisioned.trimmed.is_needed;
   }
   members_[index].provisioned = usage;
   return others;

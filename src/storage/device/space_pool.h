@@ -42,6 +42,7 @@ class SpacePool {
     std::uint64_t reserved_bytes = 0;  // Provisioned or pinned, and not evictable.
     std::uint64_t claimed_bytes = 0;   // What a request or an allocation is about to add.
     std::uint64_t overcommitted_bytes = 0;
+    TrimmedSpace trimmed = {};
   };
 
   explicit SpacePool(std::size_t shard_count) : shard_count_(shard_count) {}

@@ -173,6 +173,22 @@ SnapshotSizes Lineage::compute_snapshot_sizes() const {
           .copy_pinned_bytes = (count_pinned_rows() + replaced_count) * kChunkSize};
 }
 
+// Each older row with data may keep one empty row of a layer, which hides it.
+std::uint64_t Lineage::count_trimmed_rows() const {
+  if (empty_row_counts_.empty()) return 0;
+  std::uint64_t data_count =
+      origin_.lineage == nullptr ? 0 : origin_.get_image().counts.data_chunk_count;
+  std::uint64_t trimmed_count = 0;
+  for (const Layer& layer : layers_) {
+    if (layer.viewers.is_empty()) continue;
+    const auto empty = empty_row_counts_.find(layer.id);
+    const std::uint64_t empty_count = empty != empty_row_counts_.end() ? empty->second : 0;
+    trimmed_count += empty_count - std::min(empty_count, data_count);
+    data_count += layer.row_count - empty_count;
+  }
+  return trimmed_count;
+}
+
 std::uint64_t Lineage::count_newly_pinned_rows(ImageSlot slot, ChunkRange chunks) const {
   if (slot == kHeadSlot && images_.size() == 1) return 0;
   std::uint64_t shared_count = 0;

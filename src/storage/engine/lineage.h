@@ -152,6 +152,8 @@ class Lineage {
   // The rows that would have no viewer left without these images.
   [[nodiscard]] std::uint64_t count_exclusive_rows(std::vector<ImageRank> ranks) const;
   [[nodiscard]] SnapshotSizes compute_snapshot_sizes() const;
+  // A lower bound on the rows that free_trimmed_rows() can free.
+  [[nodiscard]] std::uint64_t count_trimmed_rows() const;
   // What a revert to `source` adds to the pinned rows.
   [[nodiscard]] std::uint64_t count_revert_pinned_rows(ImageSlot source) const;
   // An upper bound on what writing or trimming `chunks` adds to them.

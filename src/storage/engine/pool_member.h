@@ -41,6 +41,7 @@ class PoolMember {
   [[nodiscard]] bool has_abandoned_request() const { return has_abandoned_request_; }
   [[nodiscard]] bool is_awaiting_space() const { return is_awaiting_space_; }
   void set_aside_bytes(std::uint64_t byte_count) { set_aside_bytes_ = byte_count; }
+  void set_trimmed_space(TrimmedSpace space) { trimmed_ = space; }
   void request_cache_eviction(std::uint64_t byte_count);
   std::uint64_t publish_demand(VolumeId id, SpaceDemand demand) {
     return pool_->publish_demand(index_, id, demand);
@@ -75,6 +76,7 @@ class PoolMember {
   std::uint64_t cache_eviction_bytes_ = 0;
   Time cache_eviction_expires_at_;
   EvictableSpace evictable_;
+  TrimmedSpace trimmed_;
   std::uint64_t described_exempt_bytes_ = 0;  // Catalog::get_exempt_bytes() as of `evictable_`.
   DiskSpace disk_space_;
   Timer timer_;

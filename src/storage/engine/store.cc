@@ -118,6 +118,9 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   std::uint64_t publish_demand(VolumeId id, SpaceDemand demand) override {
     return pool_member_ ? pool_member_->publish_demand(id, demand) : 0;
   }
+  void publish_trimmed_space(TrimmedSpace space) override {
+    if (pool_member_) pool_member_->set_trimmed_space(space);
+  }
   [[nodiscard]] DiskSpace get_disk_space() const override {
     return pool_member_ ? pool_member_->get_disk_space() : DiskSpace{get_nominal_capacity()};
   }
@@ -267,6 +270,10 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
                    .pair_id = id,
                    .range = range,
                    .sequence = max_version});
+  }
+
+  [[nodiscard]] std::uint64_t compute_trimmed_bytes(PairId id) const override {
+    return catalog_.get_replica(id).lineage->count_trimmed_rows() * kChunkSize;
   }
 
   [[nodiscard]] std::uint64_t compute_uncredited_bytes(PairId id, ByteRange range,

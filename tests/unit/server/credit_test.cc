@@ -421,6 +421,42 @@ TEST_F(PinCreditTest, RemirrorLeavesTheLastProvisionedBytesToWritesThatPin) {
   EXPECT_EQ(get_store(2).get_pinned_bytes(), 40 * kChunkSize);
 }
 
+// Node 1 mirrors a volume that was written in full and then trimmed, and its disk has no other room.
+class TrimmedSpaceTest : public CreditTest {
+ protected:
+  static constexpr PairId kOtherId{9};
+
+  void SetUp() override {
+    write_chunks(0, kThinSize / kChunkSize, 'a');
+    start_trim(volume_, {0, kThinSize});
+    world.run_for(4s);
+    ASSERT_TRUE(get_store(1).create_replica(kFillerId, 3 * kThinSize, "").ok());
+    world.run_for(4s);
+  }
+};
+
+TEST_F(TrimmedSpaceTest, IsReportedAsRoomAndKeptWhileNothingNeedsIt) {
+  EXPECT_EQ(servers[1].report.thin_room_bytes(), kThinSize - kMiB);
+  EXPECT_EQ(servers[1].report.committed_bytes(), 3 * kThinSize + kMiB);
+  EXPECT_EQ(get_store(1).get_head_row_bytes(kVolumeId), kThinSize);
+}
+
+TEST_F(TrimmedSpaceTest, IsFreedForARemirror) {
+  pb::BeginCopy begin;
+  *begin.mutable_config() = config;
+  begin.mutable_config()->set_volume_id(kOtherId);
+  begin.mutable_config()->mutable_mirror()->set_node_id(1);
+  begin.set_thin_bytes(kThinSize / 2);
+  ReplicaTable& replicas = get_node(1).get_replicas();
+  const auto begin_copy = [&] {
+    return replicas.prepare_candidate(NodeId(config.primary().node_id()), begin).ok();
+  };
+  ASSERT_FALSE(begin_copy());
+  EXPECT_TRUE(replicas.get_space().is_awaiting_space());
+  world.run_for(3s);
+  EXPECT_TRUE(begin_copy());
+}
+
 class ThinPromotionTest : public CreditTest {
  protected:
   // Node 2 gets a standby, and a member that leaves no provisioned space and stores nothing.
