@@ -197,8 +197,9 @@ void StandbyPlanner::review_pair(const Node& node, const ReportedReplica& replic
 
 void StandbyPlanner::review_option(const Option& option, Time now) {
   const PairId pair_id = option.replica.pair_id;
-  const bool is_useful =
-      option.benefit > 0 && option.benefit * kDisplacementFactor >= minimum_benefit_.value_or(0);
+  // The zone's minimum only keeps standbys from starting. One that exists leaves when another
+  // displaces it, or when its server needs the space.
+  const bool is_useful = option.benefit > 0;
   if (!is_useful && !standbys_.contains(pair_id)) return;
   Task* task = queue_.find_task(pair_id);
   // A degraded pair may be about to use its standby.

@@ -336,6 +336,29 @@ TEST_F(StreamingStandbyTest, StandInStartsNoStandbyAndNoMove) {
   EXPECT_EQ(zone_->get_scheduler().get_queue().get_size(), 0);
 }
 
+TEST_F(StreamingStandbyTest, StormEvictsNoStandbyOfAnUntouchedVolume) {
+  constexpr std::size_t kFailedCount = 9;
+  options_.server_count = 30;
+  options_.server_capacity = 40 * kGiB;
+  auto& zone = create_zone();
+  std::vector<PairId> ids(540);
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    ids[index] = zone.create_volume({.size_bytes = kGiB, .stored_bytes = (4 + index % 13) * kGiB / 16})
+                     .value();
+  }
+  zone.set_copies_instant(true);
+  zone.run_for(seconds(60));
+  zone.set_copies_instant(false);
+  std::erase_if(ids, [&](PairId id) {
+    const std::vector<std::size_t> holders = list_holders(id);
+    return holders.empty() || std::min({get_primary(id), get_mirror(id), holders[0]}) < kFailedCount;
+  });
+  ASSERT_GT(ids.size(), 100);
+  for (std::size_t server = 0; server < kFailedCount; ++server) zone.set_server_up(server, false);
+  zone.run_for(seconds(40));
+  EXPECT_EQ(std::ranges::count_if(ids, [&](PairId id) { return list_holders(id).empty(); }), 0);
+}
+
 TEST_F(StreamingStandbyTest, FullyProvisionedDiskGetsNoStandby) {
   options_.server_capacity = 10 * kGiB;
   auto& zone = create_zone();
