@@ -118,10 +118,16 @@ void SnapshotManager::stage_origin(const pb::OriginRequest& request) {
     record.mutable_config()->set_volume_id(id);
     record.set_is_candidate(true);
     record.set_is_staged_origin(true);
-    if (!context_.space.make_room(round_up(request.size_bytes(), kChunkSize)) ||
-        !context_.store.create_replica(id, request.size_bytes(), record.SerializeAsString()).ok()) {
+    SpaceManager& space = replicas_.get_space();
+    const std::uint64_t size = request.size_bytes();
+    const auto create_replica = [&] {
+      return context_.store.create_replica(id, size, record.SerializeAsString(),
+                                           space.get_first_head_limit(size));
+    };
+    if (!space.allocate(space.get_member_demand(size), SpaceManager::Eviction::kStandbys, create_replica)
+             .ok()) {
       // The controller's next request would come after the pool has taken the space back.
-      if (context_.store.is_awaiting_space()) {
+      if (space.is_awaiting_space()) {
         staging_timers_.try_emplace(id, context_.runtime)
             .first->second.start(kStagingRetryInterval, [this, request] { stage_origin(request); });
       }

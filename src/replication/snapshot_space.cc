@@ -285,7 +285,10 @@ bool SnapshotSpace::is_low() const {
     // Its space returns once the new member has fetched the snapshots, unless it needs an operator.
     if (awaits_releases && replica.is_former_member() &&
         replica.decide_release() < Disposal::kKeepLaterWrites) {
-      available_bytes += replica.get_stored().size + store_.get_pinned_bytes(id);
+      const StoredReplica& stored = replica.get_stored();
+      available_bytes += store_.get_pinned_bytes(id) + (replicas_.get_space().is_provisioning_limited()
+                                                            ? stored.get_provisioned_bytes()
+                                                            : stored.get_committed_bytes());
     }
     has_snapshots |= replica.is_member() && !replicas_.get_snapshots().get_snapshots(id).empty();
   }

@@ -852,7 +852,7 @@ void SpaceManager::resize_replica(Replica& replica, Eviction eviction) {
   }
 
   const bool was_thin = store_.get_credit(replica.get_id()).has_value();
-  const bool becomes_thin = !is_provisioning_limited_ && !replica.is_reserved_standby();
+  const bool becomes_thin = !is_provisioning_limited_ && (overcommit_ratio_ > 1 || !replica.is_reserved_standby());
   Reservation next = replica.get_stored();
   if (becomes_thin && next.is_reserved) next.head_limit = next.get_committed_bytes();
   next.size = size;

@@ -541,6 +541,24 @@ TEST_F(ServerSnapshotTest, OriginRequestLetsOtherNodesClone) {
   EXPECT_EQ(read_stored(3, clone_id, kFirst), 'a');
 }
 
+TEST_F(ServerSnapshotTest, OriginNeedsRoomOnlyForItsDataInAThinZone) {
+  diverge_from_snapshot();
+  const std::uint64_t cut_id = find_cut_id(0, 1);
+  servers[2].grants.set_overcommit_ratio(4);
+  const std::uint64_t filler_bytes = get_store(2).get_free_bytes() - kVolumeSize / 2;
+  ASSERT_TRUE(get_store(2).create_replica(PairId(99), filler_bytes, "").ok());
+  world.run_for(2s);
+  pb::ConfigUpdate update;
+  pb::OriginRequest& request = *update.add_origin_requests();
+  request.set_cut_id(cut_id);
+  request.set_size_bytes(kVolumeSize);
+  request.set_is_unreserved(true);
+  *request.add_holders() = servers[1].member;
+  send_update(2, update);
+  EXPECT_TRUE(world.run_until(
+      [&] { return servers[2].snapshot_reports[PairId(cut_id)].origin_cut_id() == cut_id; }, 10s));
+}
+
 TEST_F(ServerSnapshotTest, OnlyAWriteThatPinsWaitsForTheMirrorsSpace) {
   ASSERT_TRUE(write_value(volume_, kFirst, 'a'));
   create_snapshot(1);
