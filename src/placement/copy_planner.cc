@@ -366,7 +366,8 @@ std::optional<WaitReason> CopyPlanner::plan_task(Task& task, Time now) {
   grant.is_background = task.priority == Priority::kBackground;
   const Node& target = zone_.get_node(assignment.target);
   grant.may_overcommit =
-      may_overcommit(task, target) || (target.space.is_thin_provisioned() && (!task.is_standby() || task.rules.has_reserved_standby()));
+      may_overcommit(task, target) || (target.space.is_thin_provisioned() &&
+                                       (!task.is_standby() || task.rules.has_reserved_standby()));
   Allocation allocation{plan_.size(), task.priority, get_withheld_rate(task)};
   if (assignment.usable_rate != 0 && !task.is_standby())
     allocation.usable_rate = std::max(assignment.usable_rate, kMinUsableRate);

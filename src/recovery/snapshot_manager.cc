@@ -124,7 +124,9 @@ void SnapshotManager::stage_origin(const pb::OriginRequest& request) {
       return context_.store.create_replica(id, size, record.SerializeAsString(),
                                            space.get_first_head_limit(size));
     };
-    if (!space.allocate(space.get_member_demand(size), SpaceManager::Eviction::kStandbys, create_replica)
+    if (!space
+             .allocate(space.get_member_demand(size), SpaceManager::Eviction::kStandbys,
+                       create_replica)
              .ok()) {
       // The controller's next request would come after the pool has taken the space back.
       if (space.is_awaiting_space()) {

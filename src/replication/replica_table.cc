@@ -138,7 +138,9 @@ void ReplicaTable::apply_config(const pb::VolumeConfig& config, ConfigSource sou
   if (replica->is_candidate() && replica->is_promoted_by(config) && !prepare_promotion(*replica))
     return space_.add_missing_replica(config);
   // An old disk may hold an incomplete standby that has since become a member.
-  if (is_named_by(config) && !(space_.is_provisioning_limited() ? space_.try_reserve_replica(id, Eviction::kAllCandidates) : space_.try_reserve_rows(id))) {
+  if (is_named_by(config) &&
+      !(space_.is_provisioning_limited() ? space_.try_reserve_replica(id, Eviction::kAllCandidates)
+                                         : space_.try_reserve_rows(id))) {
     BULKHEAD_CHECK(try_delete_replica(*replica, Cause::kEviction), "pair {:016x}", id);
     return apply_config(config, source);
   }

@@ -286,9 +286,10 @@ bool SnapshotSpace::is_low() const {
     if (awaits_releases && replica.is_former_member() &&
         replica.decide_release() < Disposal::kKeepLaterWrites) {
       const StoredReplica& stored = replica.get_stored();
-      available_bytes += store_.get_pinned_bytes(id) + (replicas_.get_space().is_provisioning_limited()
-                                                            ? stored.get_provisioned_bytes()
-                                                            : stored.get_committed_bytes());
+      available_bytes +=
+          store_.get_pinned_bytes(id) + (replicas_.get_space().is_provisioning_limited()
+                                             ? stored.get_provisioned_bytes()
+                                             : stored.get_committed_bytes());
     }
     has_snapshots |= replica.is_member() && !replicas_.get_snapshots().get_snapshots(id).empty();
   }

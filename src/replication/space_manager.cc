@@ -563,7 +563,8 @@ bool SpaceManager::evict_for_allocation(Demand demand, Eviction eviction, PairId
 }
 
 void SpaceManager::reclaim_ahead(std::uint64_t byte_count) {
-  if (store_.get_unused_bytes() < byte_count + store_.get_nominal_capacity() / kReclaimMarginDivisor)
+  if (store_.get_unused_bytes() <
+      byte_count + store_.get_nominal_capacity() / kReclaimMarginDivisor)
     trims_.request_reclaim();
 }
 
@@ -760,8 +761,7 @@ Status SpaceManager::allocate_thin_candidate(const pb::ReplicaRecord& record,
   const std::uint64_t lacking_bytes =
       is_size_free ? 0 : subtract_saturating(data_bytes, compute_physical_room());
   if (lacking_bytes > 0) handle_shortage(lacking_bytes);
-  if (lacking_bytes > 0 ||
-      !make_physical_room(subtract_saturating(byte_count, held_bytes), id)) {
+  if (lacking_bytes > 0 || !make_physical_room(subtract_saturating(byte_count, held_bytes), id)) {
     return make_error(StatusCode::kResourceExhausted, "no space for the {} bytes of volume {}",
                       data_bytes, format_volume_id(id));
   }
@@ -852,7 +852,8 @@ void SpaceManager::resize_replica(Replica& replica, Eviction eviction) {
   }
 
   const bool was_thin = store_.get_credit(replica.get_id()).has_value();
-  const bool becomes_thin = !is_provisioning_limited_ && (overcommit_ratio_ > 1 || !replica.is_reserved_standby());
+  const bool becomes_thin =
+      !is_provisioning_limited_ && (overcommit_ratio_ > 1 || !replica.is_reserved_standby());
   Reservation next = replica.get_stored();
   if (becomes_thin && next.is_reserved) next.head_limit = next.get_committed_bytes();
   next.size = size;

@@ -213,8 +213,8 @@ class SpaceManager {
   bool evict_first_victim(const Victims& victims);
   // Likewise, but only if evictions can make `demand` fit.
   bool evict_for_allocation(Demand demand, Eviction eviction, PairId spared_id = PairId());
-  // Call when an allocation is refused for `lacking_bytes` of physical space. Trimmed rows may cover
-  // them, and the volume of a last copy may have become available.
+  // Call when an allocation is refused for `lacking_bytes` of physical space. Trimmed rows may
+  // cover them, and the volume of a last copy may have become available.
   void handle_shortage(std::uint64_t lacking_bytes);
   // Call before rows are taken. Trimmed rows are freed before a standby has to leave.
   void reclaim_ahead(std::uint64_t byte_count);

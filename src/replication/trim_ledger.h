@@ -19,7 +19,8 @@ class TrimLedger {
   }
   // By any shard of the disk.
   [[nodiscard]] bool is_reclaim_requested() const {
-    return runtime_.get_time() < requested_until_ || store_.get_disk_space().other_trimmed.is_needed;
+    return runtime_.get_time() < requested_until_ ||
+           store_.get_disk_space().other_trimmed.is_needed;
   }
 
   // Call it regularly, because it also withdraws an expired request from the other shards.

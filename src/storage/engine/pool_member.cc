@@ -89,7 +89,8 @@ void PoolMember::publish_provisioned_bytes(std::uint64_t claimed_bytes) {
       index_, {.reserved_bytes = subtract_saturating(
                    state_.catalog.get_provisioned_and_pinned_bytes(), evictable_bytes),
                .claimed_bytes = std::max(claimed_bytes, granted_count * kChunkSize),
-               .overcommitted_bytes = state_.catalog.get_overcommitted_bytes(), .trimmed = trimmed_});
+               .overcommitted_bytes = state_.catalog.get_overcommitted_bytes(),
+               .trimmed = trimmed_});
   disk_space_.other_trimmed = others.trimmed;
   disk_space_.other_overcommitted_bytes = others.overcommitted_bytes;
   disk_space_.other_reserved_bytes = others.reserved_bytes;

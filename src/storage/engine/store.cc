@@ -126,7 +126,8 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   }
   void set_pin_credit(std::uint64_t byte_count) override {
     const bool is_rise = byte_count > get_pin_credit();
-    BULKHEAD_CHECK(byte_count <= get_pin_credit() + get_physical_free_bytes(), "byte_count={}", byte_count);
+    BULKHEAD_CHECK(byte_count <= get_pin_credit() + get_physical_free_bytes(), "byte_count={}",
+                   byte_count);
     catalog_.set_pin_credit(byte_count);
     if (!pool_member_ || !is_rise) return;
     pool_member_->update_request();

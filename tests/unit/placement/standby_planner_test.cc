@@ -343,15 +343,17 @@ TEST_F(StreamingStandbyTest, StormEvictsNoStandbyOfAnUntouchedVolume) {
   auto& zone = create_zone();
   std::vector<PairId> ids(540);
   for (std::size_t index = 0; index < ids.size(); ++index) {
-    ids[index] = zone.create_volume({.size_bytes = kGiB, .stored_bytes = (4 + index % 13) * kGiB / 16})
-                     .value();
+    ids[index] =
+        zone.create_volume({.size_bytes = kGiB, .stored_bytes = (4 + index % 13) * kGiB / 16})
+            .value();
   }
   zone.set_copies_instant(true);
   zone.run_for(seconds(60));
   zone.set_copies_instant(false);
   std::erase_if(ids, [&](PairId id) {
     const std::vector<std::size_t> holders = list_holders(id);
-    return holders.empty() || std::min({get_primary(id), get_mirror(id), holders[0]}) < kFailedCount;
+    return holders.empty() ||
+           std::min({get_primary(id), get_mirror(id), holders[0]}) < kFailedCount;
   });
   ASSERT_GT(ids.size(), 100);
   for (std::size_t server = 0; server < kFailedCount; ++server) zone.set_server_up(server, false);

@@ -421,7 +421,8 @@ TEST_F(PinCreditTest, RemirrorLeavesTheLastProvisionedBytesToWritesThatPin) {
   EXPECT_EQ(get_store(2).get_pinned_bytes(), 40 * kChunkSize);
 }
 
-// Node 1 mirrors a volume that was written in full and then trimmed, and its disk has no other room.
+// Node 1 mirrors a volume that was written in full and then trimmed, and its disk has no other
+// room.
 class TrimmedSpaceTest : public CreditTest {
  protected:
   static constexpr PairId kOtherId{9};
