@@ -452,10 +452,10 @@ TEST_F(TrimmedSpaceTest, IsFreedForARemirror) {
   const auto begin_copy = [&] {
     return replicas.prepare_candidate(NodeId(config.primary().node_id()), begin).ok();
   };
-  ASSERT_FALSE(begin_copy());
+  ASSERT_FALSE(replicas.get_space().retry_without_provisioning_limit(begin_copy));
   EXPECT_TRUE(replicas.get_space().is_awaiting_space());
   world.run_for(3s);
-  EXPECT_TRUE(begin_copy());
+  EXPECT_TRUE(replicas.get_space().retry_without_provisioning_limit(begin_copy));
 }
 
 class ThinPromotionTest : public CreditTest {
