@@ -279,6 +279,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The p99 latency of calls to zone {{ $labels.zone }} is over 200 ms.
+      - alert: BulkheadWrappingKeyReplaced
+        expr: max(bulkhead_api_replaced_wrapping_keys) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The key file of an API instance was overwritten, and that instance may have the last copy of a wrapping key.
       - alert: BulkheadKeyCallsFailing
         expr: sum(increase(bulkhead_api_failed_key_calls_total[10m])) > 0
         labels: {severity: ticket}

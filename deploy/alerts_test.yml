@@ -312,6 +312,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'bulkhead_api_failed_key_calls_total', values: 0x9 1x5}
+      - {series: 'bulkhead_api_replaced_wrapping_keys', values: 0x9 1x5}
       - {series: 'bulkhead_api_shed_calls_total{zone="a"}', values: 0+600x15}
       - {series: 'bulkhead_api_shed_calls_total{zone="b"}', values: 0+6x15}
       - {series: 'bulkhead_api_call_duration_seconds_bucket{zone="a",le="0.1"}', values: 0+90x15}
@@ -327,3 +328,4 @@ tests:
           - {labels: '{alertname="BulkheadApiShedding",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadApiSlow",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadKeyCallsFailing"}', value: 1}
+          - {labels: '{alertname="BulkheadWrappingKeyReplaced"}', value: 1}

@@ -11,6 +11,9 @@
 namespace bulkhead {
 namespace {
 
+constexpr std::size_t kRetainedResultCount = 16;  // Of each tenant.
+constexpr Duration kMinResultLifetime = std::chrono::minutes(1);
+
 bool is_listing(const BackupCall& call) { return call.request.action() == pb::BackupRequest::LIST; }
 
 bool is_job_visible(const BackupJob& job, const TokenClaims& claims) {
@@ -155,16 +158,30 @@ void BackupJobs::record_result(BackupJob& job, Result<std::string> result) {
                result.status().ToString());
   if (job.on_ended) std::exchange(job.on_ended, nullptr)(result);
   job.result = std::move(result);
-  ended_ids_by_tenant_[job.call.claims.tenant].push_back(job.id);
+  ended_jobs_by_tenant_[job.call.claims.tenant].push_back({job.id, runtime_.get_time()});
+  ++ended_count_;
   job.worker.reset();
-  if (++ended_count_ <= kMaxEndedJobCount) return;
-  // The tenant with the most results loses one, so that its calls displace no other tenant's.
-  const auto largest = std::ranges::max_element(
-      ended_ids_by_tenant_, {}, [](const auto& entry) { return entry.second.size(); });
-  jobs_.erase(largest->second.front());
-  largest->second.pop_front();
+  while (ended_count_ > kMaxEndedJobCount && evict_result()) {
+  }
+}
+
+// The tenant with the most results loses its oldest, so that its calls displace no other tenant's.
+// Its latest results stay until their callers have had time to read them.
+bool BackupJobs::evict_result() {
+  const auto is_retained = [now = runtime_.get_time()](const std::deque<EndedJob>& jobs) {
+    return jobs.size() <= kRetainedResultCount && now - jobs.front().ended_at < kMinResultLifetime;
+  };
+  const auto largest = std::ranges::min_element(ended_jobs_by_tenant_, {}, [&](const auto& entry) {
+    const std::deque<EndedJob>& jobs = entry.second;
+    return std::tuple(is_retained(jobs), -std::ssize(jobs), jobs.front().ended_at);
+  });
+  std::deque<EndedJob>& ended_jobs = largest->second;
+  if (is_retained(ended_jobs)) return false;
+  jobs_.erase(ended_jobs.front().id);
+  ended_jobs.pop_front();
   --ended_count_;
-  if (largest->second.empty()) ended_ids_by_tenant_.erase(largest);
+  if (ended_jobs.empty()) ended_jobs_by_tenant_.erase(largest);
+  return true;
 }
 
 Status BackupJobs::check_capacity(const BackupCall& call) const {

@@ -93,16 +93,23 @@ class BackupJobs {
   void end_job(const std::string& id, Result<std::string> result);
 
  private:
+  struct EndedJob {
+    std::string id;
+    Time ended_at;
+  };
+
   [[nodiscard]] Status check_capacity(const BackupCall& call) const;
   Result<BackupJob*> add_job(BackupCall call);
   std::string draw_job_id();
   BackupJob& insert_job(const std::string& id, BackupCall call);
+  // Never erases `job`.
   void record_result(BackupJob& job, Result<std::string> result);
+  bool evict_result();
 
   Runtime& runtime_;
   BackupJobOptions options_;
   std::map<std::string, BackupJob> jobs_;
-  std::map<std::string, std::deque<std::string>> ended_ids_by_tenant_;
+  std::map<std::string, std::deque<EndedJob>> ended_jobs_by_tenant_;
   std::size_t ended_count_ = 0;
 };
 

@@ -40,7 +40,7 @@ std::vector<ZoneAddresses> read_zones(ConfigReader& config) {
   return zones;
 }
 
-// Applies changes of the key file, so that keys are rotated without a restart.
+// Applies changes of the key files, so that keys are rotated without a restart.
 class KeyReloader {
  public:
   KeyReloader(Runtime& runtime, std::filesystem::path path, ApiService& service)
@@ -58,6 +58,8 @@ class KeyReloader {
       spdlog::error("keeping the previous token keys: {}", get_message(keys.status()));
     }
     last_status_ = keys.status();
+    // A region without encrypted volumes needs no such file.
+    service_.get_key_service().load_key_file().IgnoreError();
     timer_.start(kKeyReloadInterval, [this] { reload_keys(); });
   }
 
@@ -84,6 +86,7 @@ ApiConfig read_api_config(ConfigReader& config) {
   if (config.has_key("state_directory"))
     result.state_directory = config.get_path("state_directory");
   result.key_providers = read_key_provider_config(config);
+  result.key_providers.state_directory = result.state_directory;
   ApiOptions& options = result.options;
   options.zones = read_zones(config);
   options.backups = read_backup_options(config);
@@ -122,7 +125,9 @@ Status run_api(const std::filesystem::path& config_path) {
     BULKHEAD_RETURN_IF_ERROR(service.get_revocations().attach_file(
         std::make_unique<RevocationFile>(daemon->get_loop(), *api.state_directory)));
   } else {
-    spdlog::warn("state_directory is not set, so a restore of etcd can revive revoked tokens");
+    spdlog::warn(
+        "state_directory is not set, so a restore of etcd can revive revoked tokens, and a "
+        "replaced key file loses its keys");
   }
   const KeyReloader key_reloader(daemon->get_loop(), api.key_path, service);
   RequestScheduler scheduler(daemon->get_loop(), service.get_zones(),

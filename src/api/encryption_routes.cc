@@ -4,6 +4,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "api/key_wrapping.h"
 #include "api/router.h"
 #include "encryption/wrapped_key.h"
 #include "protocol/error.h"
@@ -11,11 +12,6 @@
 
 namespace bulkhead {
 namespace {
-
-// Leaves time for the key service's error to reach the caller before its own timeout.
-Duration get_key_timeout(const RoutedCall& call) {
-  return std::max(Duration::zero(), (call.deadline - call.context.runtime.get_time()) * 9 / 10);
-}
 
 bool is_key_required(const Result<pb::ControllerReply>& reply) {
   return get_reason(reply.status()) == pb::Error::KEY_REQUIRED;
@@ -63,13 +59,33 @@ void create_with_key_on_demand(const CallPointer& call, const VolumeRequest& tar
       target.request, call->make_ticket(),
       [call, target, add_key](const Result<pb::ControllerReply>& reply) {
         if (is_key_required(reply) && !target.request.create_volume().has_wrapped_key()) {
-          return call->context.key_service.wrap_key(target.request.tenant(), DataKey::generate(),
-                                                    get_key_timeout(*call),
+          return wrap_data_key(call, *target.zone, target.request.tenant(), DataKey::generate(),
                                                     forward_errors(call, add_key));
         }
         if (!reply.ok()) return call->fail(reply.status());
         record_subject(*call, *target.zone, reply->volume());
         call->respond(render_volume(target.zone->get_name(), reply->volume()), 201);
+      });
+}
+
+// A backup may have an old wrapping key, which the restored volume would pass on to its own backups.
+// A restore needs no key service, so after a failure the volume keeps the backup's wrapped key.
+void create_with_rewrapped_key(const CallPointer& call, const VolumeRequest& target) {
+  const auto create = [call, target = target](const Result<pb::WrappedKey>& key) mutable {
+    if (key.ok()) *target.request.mutable_create_volume()->mutable_wrapped_key() = *key;
+    create_with_key_on_demand(call, target);
+  };
+  KeyService& service = call->context.key_service;
+  const Duration timeout = get_key_timeout(*call) / 4;
+  const pb::WrappedKey& wrapped = target.request.create_volume().wrapped_key();
+  // Only a successful unwrap by Vault shows that it has the tenant's key.
+  if (service.uses_vault() && wrapped.provider() != pb::WrappedKey::VAULT)
+    return create_with_key_on_demand(call, target);
+  service.unwrap_key(
+      target.request.tenant(), wrapped, timeout,
+      [&service, tenant = target.request.tenant(), timeout,
+       create = create](const Result<DataKey>& key) mutable {
+        key.ok() ? service.wrap_key(tenant, *key, timeout, create) : create(key.status());
       });
 }
 
@@ -145,10 +161,9 @@ void rewrap_data_key(const CallPointer& call, const VolumeRequest& target,
     *target.request.mutable_update_volume()->mutable_wrapped_key() = key;
     send_volume_request(call, std::move(target), respond_with_volume).IgnoreError();
   };
-  const auto wrap_again = [tenant = config.tenant(), store_key](const CallPointer& call,
+  const auto wrap_again = [zone = target.zone, tenant = config.tenant(), store_key](const CallPointer& call,
                                                                 const DataKey& key) {
-    call->context.key_service.wrap_key(tenant, key, get_key_timeout(*call),
-                                       forward_errors(call, store_key));
+    wrap_data_key(call, *zone, tenant, key, forward_errors(call, store_key));
   };
   call->context.key_service.unwrap_key(config.tenant(), config.wrapped_key(),
                                        get_key_timeout(*call), forward_errors(call, wrap_again));
@@ -213,7 +228,8 @@ void send_create_request(const CallPointer& call, VolumeRequest target) {
   // A controller of 0.4.0 would create a plaintext volume, and none leads a zone at level 4.
   ZoneClient& zone = *target.zone;
   fetch_zone_encryption(call, zone, [call, target = std::move(target)](const pb::ZoneEncryption&) {
-    create_with_key_on_demand(call, target);
+    target.request.create_volume().has_wrapped_key() ? create_with_rewrapped_key(call, target)
+                                                     : create_with_key_on_demand(call, target);
   });
 }
 

@@ -1,21 +1,11 @@
 #include "api/key_service.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "encryption/key_file.h"
+#include "encryption/replaced_keys.h"
 
 namespace bulkhead {
-namespace {
-
-// Another API instance may have the file, and a client tries it after this error.
-Result<KeyFile> load_key_file(const std::filesystem::path& path) {
-  Result<KeyFile> file = KeyFile::load(path);
-  if (file.ok()) return file;
-  return make_error(StatusCode::kUnavailable, "the key file cannot be used: {}",
-                    get_message(file.status()));
-}
-
-}  // namespace
 
 KeyProviderConfig read_key_provider_config(ConfigReader& config) {
   KeyProviderConfig result{
@@ -28,10 +18,37 @@ KeyProviderConfig read_key_provider_config(ConfigReader& config) {
 Result<KeyService> KeyService::create(EventLoop& loop, const KeyProviderConfig& config) {
   KeyService service;
   service.key_file_ = config.key_file;
+  service.state_directory_ = config.state_directory;
   if (!config.vault) return service;
   BULKHEAD_ASSIGN_OR_RETURN(vault, VaultClient::create(loop, *config.vault));
   service.vault_ = std::move(vault);
   return service;
+}
+
+Result<KeyFile> KeyService::load_key_file() {
+  Result<KeyFile> file = KeyFile::load(key_file_);
+  // Another API instance may have the file, and a client tries it after this error.
+  if (!file.ok()) {
+    return make_error(StatusCode::kUnavailable, "the key file cannot be used: {}",
+                      get_message(file.status()));
+  }
+  if (!state_directory_) return file;
+  Result<KeyFile> replaced = retain_replaced_keys(*state_directory_, *file);
+  if (std::exchange(retention_error_, replaced.status()) != replaced.status() && !replaced.ok())
+    spdlog::error("cannot keep a copy of the key file: {}", get_message(replaced.status()));
+  if (!replaced.ok()) return file;
+  if (replaced->list_versions().size() > count_replaced_keys()) {
+    spdlog::error("{} has lost the wrapping keys {:08x}: append the lines of {} to it",
+                  key_file_.string(), fmt::join(replaced->list_versions(), ", "),
+                  (*state_directory_ / kReplacedKeyFileName).string());
+  }
+  replaced_keys_ = *std::move(replaced);
+  return file;
+}
+
+const pb::WrappedKey* KeyService::find_last_vault_key(const std::string& tenant) const {
+  const auto entry = last_vault_keys_.find(tenant);
+  return entry != last_vault_keys_.end() ? &entry->second : nullptr;
 }
 
 template <typename Value>
@@ -51,8 +68,15 @@ auto KeyService::record_result(absl::AnyInvocable<void(Result<Value>)> on_done) 
 void KeyService::wrap_key(const std::string& tenant, const DataKey& key, Duration timeout,
                           WrapCallback on_done) {
   auto finish_call = record_result(std::move(on_done));
-  if (vault_ != nullptr) return vault_->wrap_key(tenant, key, timeout, std::move(finish_call));
-  const Result<KeyFile> file = load_key_file(key_file_);
+  if (vault_ != nullptr) {
+    return vault_->wrap_key(
+        tenant, key, timeout,
+        [this, tenant, finish_call = std::move(finish_call)](Result<pb::WrappedKey> key) mutable {
+          if (key.ok()) last_vault_keys_[tenant] = *key;
+          finish_call(std::move(key));
+        });
+  }
+  const Result<KeyFile> file = load_key_file();
   file.ok() ? finish_call(file->wrap_key(tenant, key)) : finish_call(file.status());
 }
 
@@ -66,7 +90,9 @@ void KeyService::unwrap_key(const std::string& tenant, const pb::WrappedKey& wra
                            compute_data_key_id(*key), expected_id));
   };
   if (wrapped.provider() == pb::WrappedKey::KEY_FILE) {
-    const Result<KeyFile> file = load_key_file(key_file_);
+    const Result<KeyFile> file = load_key_file();
+    if (replaced_keys_.has_version(wrapped.wrapping_key_version()))
+      return check_key(replaced_keys_.unwrap_key(tenant, wrapped));
     return check_key(file.ok() ? file->unwrap_key(tenant, wrapped) : file.status());
   }
   if (vault_ != nullptr) return vault_->unwrap_key(tenant, wrapped, timeout, std::move(check_key));

@@ -12,6 +12,9 @@ void collect_api_metrics(const ApiService& service, MetricSet& metrics) {
                       key_service.get_call_count());
   metrics.add_counter("api_failed_key_calls_total", "Those that failed, also for a missing key.",
                       key_service.get_failed_call_count());
+  metrics.add_gauge("api_replaced_wrapping_keys",
+                    "Keys that have left the key file without being retired.",
+                    key_service.count_replaced_keys());
   for (const auto& [zone_name, zone] : service.get_zones()) {
     for (const auto& [gate_name, gate] : zone.list_gates()) {
       const MetricSet::Labels labels{{"zone", zone_name}, {"bulkhead", std::string(gate_name)}};

@@ -35,6 +35,7 @@ class ApiService {
   // Empty if the request has no valid token.
   [[nodiscard]] std::string resolve_tenant(const HttpRequest& request) const;
   void set_keys(TokenKeys keys) { context_.keys = std::move(keys); }
+  KeyService& get_key_service() { return context_.key_service; }
   RevocationList& get_revocations() { return *context_.revocations; }
 
   [[nodiscard]] const TokenKeys& get_keys() const { return context_.keys; }

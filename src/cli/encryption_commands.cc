@@ -12,6 +12,7 @@
 #include "cli/output.h"
 #include "cli/volume_resolver.h"
 #include "cli/volume_view.h"
+#include "cli/zone_rewrap.h"
 #include "common/file_descriptor.h"
 #include "daemon/daemon_config.h"
 #include "encryption/key_file.h"
@@ -69,42 +70,6 @@ Status rewrap_volume(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(volume,
                             change_volume(session, current, "POST", "/rewrap", json::object()));
   return print_result(session.arguments, volume, format_volume);
-}
-
-// It goes on after a volume whose key is gone, and stops if the key service or the zone is down.
-Status rewrap_zone(const CliSession& session) {
-  const std::string target = "/v1/volumes?page_size=1000" + session.format_query({"tenant"}) +
-                             "&zone=" + encode_url_component(session.get_zone());
-  std::size_t rewrapped_count = 0;
-  json failed_ids = json::array();
-  for (std::string page_query;;) {
-    BULKHEAD_ASSIGN_OR_RETURN(page, session.api.call({"GET", target + page_query}));
-    if (!page.at("unreachable_zones").empty()) {
-      return make_error(StatusCode::kUnavailable,
-                        "zone {} cannot list all its volumes\nRepeat the command later.",
-                        session.get_zone());
-    }
-    for (const json& volume : page.at("volumes")) {
-      if (!volume.value("is_encrypted", false)) continue;
-      Status status = change_volume(session, volume, "POST", "/rewrap", json::object()).status();
-      if (absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status)) return status;
-      if (status.ok()) {
-        ++rewrapped_count;
-      } else if (!absl::IsNotFound(status)) {
-        print_note(fmt::format("{}: {}", format_field(volume, "id"), get_message(status)));
-        failed_ids.push_back(volume.at("id"));
-      }
-    }
-    if (page.at("next_page_token").is_null()) break;
-    page_query = "&page_token=" + encode_url_component(format_field(page, "next_page_token"));
-  }
-  BULKHEAD_RETURN_IF_ERROR(print_result(
-      session.arguments, {{"rewrapped_count", rewrapped_count}, {"failed_volume_ids", failed_ids}},
-      fmt::format("Rewrapped the keys of {}.", format_count(rewrapped_count, "volume"))));
-  if (failed_ids.empty()) return {};
-  return make_error(StatusCode::kFailedPrecondition,
-                    "{} kept the previous wrapping key\nKeep that key.",
-                    format_count(failed_ids.size(), "volume"));
 }
 
 Result<KeyProviderConfig> select_key_provider(const Arguments& arguments) {
@@ -170,7 +135,8 @@ CommandList list_encryption_commands() {
       make_api_command({"encryption rewrap",
                         "Wrap the keys of a zone's volumes with the current wrapping key",
                         "encryption rewrap --zone a",
-                        {zone, {"--tenant", kOptional, "TENANT", "Only this tenant's volumes"}}},
+                        {zone, {"--tenant", kOptional, "TENANT", "Only this tenant's volumes"},
+ {"--old-key", kOptional, "NAME", "Fail while a volume, also a deleted one, needs this key"}}},
                        rewrap_zone),
   };
 }

@@ -43,28 +43,6 @@ Status label_volume(const CliSession& session) {
   });
 }
 
-// Of every zone if `zone` is empty. Within a zone, the most recently deleted is first.
-Result<json> fetch_deleted_volumes(const CliSession& session, const std::string& zone,
-                                   const std::string& query) {
-  std::vector<std::string> zones{zone};
-  if (zone.empty()) {
-    BULKHEAD_ASSIGN_OR_RETURN(zone_list, session.api.call({"GET", "/v1/zones"}));
-    zones = zone_list.at("zones").get<std::vector<std::string>>();
-  }
-  json volumes = json::array();
-  for (const std::string& name : zones) {
-    std::string token;
-    do {
-      const std::string suffix = fmt::format("/deleted-volumes?page_token={}{}{}", token, query,
-                                             session.format_query({"tenant"}));
-      BULKHEAD_ASSIGN_OR_RETURN(page, session.api.call({"GET", make_zone_target(name, suffix)}));
-      for (json& volume : page.at("volumes")) volumes.push_back(std::move(volume));
-      token = encode_url_component(format_field(page, "next_page_token"));
-    } while (!token.empty());
-  }
-  return volumes;
-}
-
 // The API target of the deleted volume NAME, followed by `suffix` and its revision.
 Result<std::string> resolve_deleted_volume(const CliSession& session, std::string_view suffix) {
   const auto make_target = [&](const json& volume) {
@@ -165,6 +143,27 @@ Status list_deleted_volumes(const CliSession& session) {
 }
 
 }  // namespace
+
+Result<json> fetch_deleted_volumes(const CliSession& session, const std::string& zone,
+                                   const std::string& query) {
+  std::vector<std::string> zones{zone};
+  if (zone.empty()) {
+    BULKHEAD_ASSIGN_OR_RETURN(zone_list, session.api.call({"GET", "/v1/zones"}));
+    zones = zone_list.at("zones").get<std::vector<std::string>>();
+  }
+  json volumes = json::array();
+  for (const std::string& name : zones) {
+    std::string token;
+    do {
+      const std::string suffix = fmt::format("/deleted-volumes?page_token={}{}{}", token, query,
+                                             session.format_query({"tenant"}));
+      BULKHEAD_ASSIGN_OR_RETURN(page, session.api.call({"GET", make_zone_target(name, suffix)}));
+      for (json& volume : page.at("volumes")) volumes.push_back(std::move(volume));
+      token = encode_url_component(format_field(page, "next_page_token"));
+    } while (!token.empty());
+  }
+  return volumes;
+}
 
 Status apply_label_assignments(const std::vector<std::string>& assignments, json& labels) {
   for (const std::string& text : assignments) {

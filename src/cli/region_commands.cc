@@ -134,14 +134,12 @@ Status generate_files(const Arguments& arguments) {
   files.merge(render_generated_files(region, reissued_processes));
   BULKHEAD_RETURN_IF_ERROR(protect_edits(arguments, directory, files));
 
-  const bool lacks_wrapping_key =
-      fs::exists(directory / "hosts") && !fs::exists(directory / kKeyFileName);
+  const bool lacks_wrapping_key = !fs::exists(directory / kKeyFileName);
   BULKHEAD_ASSIGN_OR_RETURN(provisioner, Provisioner::open(directory, region));
   if (lacks_wrapping_key) {
     print_note(
         fmt::format("note: created {}. Back it up. If an API host already has such a file, append "
-                    "that file's lines and repeat this command before you copy anything, or its "
-                    "encrypted volumes are lost.",
+                    "that file's lines and repeat this command before you copy anything.",
                     (directory / kKeyFileName).string()));
   }
   if (!reissued_processes.empty()) {

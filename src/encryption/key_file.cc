@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <gcrypt.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
@@ -60,11 +61,45 @@ Result<std::uint32_t> KeyFile::add_key(const std::filesystem::path& path) {
   while (file->has_version(compute_key_version(new_key.as_string_view())))
     new_key = WrappingKey::generate();
   file->keys_.insert(file->keys_.begin(), new_key);
-  std::string content;
-  for (const WrappingKey& key : file->keys_)
-    content += absl::BytesToHexString(std::string(key.as_string_view())) + '\n';
-  BULKHEAD_RETURN_IF_ERROR(write_file_atomically(path, content));
+  BULKHEAD_RETURN_IF_ERROR(file->save(path));
   return file->get_current_version();
+}
+
+Status KeyFile::save(const std::filesystem::path& path) const {
+  if (keys_.empty()) {
+    if (::unlink(path.c_str()) == 0) return sync_parent_directory(path);
+    return make_system_error(errno, "cannot remove {}", path.string());
+  }
+  std::string content;
+  for (const WrappingKey& key : keys_)
+    content += absl::BytesToHexString(std::string(key.as_string_view())) + '\n';
+  return write_file_atomically(path, content);
+}
+
+KeyFile KeyFile::list_replaced_keys(const KeyFile& next) const {
+  KeyFile replaced;
+  for (const WrappingKey& key : keys_) {
+    if (next.has_version(compute_key_version(key.as_string_view()))) break;
+    replaced.keys_.push_back(key);
+  }
+  return replaced;
+}
+
+void KeyFile::merge_keys(const KeyFile& other, const KeyFile& excluded) {
+  for (const WrappingKey& key : other.keys_) {
+    if (!has_version(compute_key_version(key.as_string_view()))) keys_.push_back(key);
+  }
+  std::erase_if(keys_, [&](const WrappingKey& key) {
+    return excluded.has_version(compute_key_version(key.as_string_view()));
+  });
+}
+
+std::vector<std::uint32_t> KeyFile::list_versions() const {
+  std::vector<std::uint32_t> versions;
+  versions.reserve(keys_.size());
+  for (const WrappingKey& key : keys_)
+    versions.push_back(compute_key_version(key.as_string_view()));
+  return versions;
 }
 
 std::uint32_t KeyFile::get_current_version() const {

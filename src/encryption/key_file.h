@@ -22,6 +22,15 @@ class KeyFile {
   // The caller excludes concurrent calls.
   static Result<std::uint32_t> add_key(const std::filesystem::path& path);
 
+  // Removes the file if there is no key.
+  [[nodiscard]] Status save(const std::filesystem::path& path) const;
+
+  // The keys that `next` lacks, except the retired ones. A key is retired if a newer one remains.
+  [[nodiscard]] KeyFile list_replaced_keys(const KeyFile& next) const;
+  // Appends the keys of `other`, and then drops those that `excluded` has.
+  void merge_keys(const KeyFile& other, const KeyFile& excluded);
+
+  [[nodiscard]] std::vector<std::uint32_t> list_versions() const;
   // Of the key that wraps.
   [[nodiscard]] std::uint32_t get_current_version() const;
   [[nodiscard]] bool has_version(std::uint32_t version) const;
@@ -36,7 +45,7 @@ class KeyFile {
   [[nodiscard]] const WrappingKey* find_key(std::uint32_t version) const;
 
   std::filesystem::path path_;
-  std::vector<WrappingKey> keys_;  // Not empty.
+  std::vector<WrappingKey> keys_;  // Not empty after load().
 };
 
 }  // namespace bulkhead

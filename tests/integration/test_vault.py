@@ -41,12 +41,11 @@ def test_destroyed_key_ends_only_its_tenants_volumes_and_backups(start_cluster, 
     handle.shutdown()
     cli.run("volume", "detach", alice)
     restored = cli.run(*list_restore_arguments(backup, url, "restored"))["id"]
-    # The next volume makes Vault create another key of the same name.
-    for name in ("first", "second"):
+    for _ in range(2):
         for arguments in ([alice], [f"{alice}@s", "--read-only"], [restored]):
             assert "may have been destroyed" in cli.run_failing("volume", "attach", *arguments)
-        cli.run("volume", "create", name, "--zone", "a", "--size", SIZE, "--encrypt",
-                "--tenant", "alice.")
+        # It makes Vault create another key of the same name.
+        vault.call("POST", "transit/encrypt/bulkhead-alice.-volumes", {"plaintext": "AA=="})
     assert read_volume(cluster, bob) == IMAGE
 
     volume = cluster.get_volume(bob)
@@ -54,6 +53,23 @@ def test_destroyed_key_ends_only_its_tenants_volumes_and_backups(start_cluster, 
     Cli().run(*list_export_arguments(cluster, volume, tmp_path / "image"),
               "--api-config", cluster.get_process("api-1").config_path)
     assert (tmp_path / "image").read_bytes() == IMAGE
+
+
+def test_lost_key_is_not_replaced_while_a_volume_needs_it(start_cluster, vault):
+    cluster = start_cluster(zones=2, servers_per_zone=2, set=vault.list_settings())
+    cli = cluster.cli
+    create = ("volume", "create", "new", "--size", SIZE, "--encrypt", "--zone")
+    cli.run("volume", "create", "db", "--zone", "a", "--size", SIZE, "--encrypt")
+    vault.destroy_key("operator")
+    for _ in range(2):
+        for zone in "ab":
+            assert "restore Vault" in cli.run_failing(*create, zone)
+        cluster.restart_processes("api-1")
+        wait_until(lambda: len(cli.run("volume", "list")["unreachable_zones"]) == 0,
+                   "the API reaches both zones")
+    cli.run("volume", "delete", "a/db")
+    cli.run(*create, "a")
+    assert read_volume(cluster, "a/new") == bytes(SIZE)
 
 
 @with_each_layout

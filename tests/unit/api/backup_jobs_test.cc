@@ -76,6 +76,31 @@ TEST_F(BackupJobsTest, FailedJobsOfOneTenantDisplaceNoResultOfAnother) {
   EXPECT_TRUE(jobs_.find_job(call.claims, id).ok());
 }
 
+TEST_F(BackupJobsTest, ResultOutlastsItsCallersReadAmongThousandsOfTenants) {
+  std::vector<std::pair<TokenClaims, std::string>> ended_jobs;
+  const auto add_job = [&](const std::string& tenant) {
+    const BackupCall call = make_call(pb::BackupRequest::VERIFY, tenant);
+    const std::string id = jobs_.start_job(call).value()->id;
+    jobs_.end_job(id, "{}");
+    ended_jobs.emplace_back(call.claims, id);
+  };
+  const auto count_results = [&] {
+    return std::ranges::count_if(
+        ended_jobs, [&](const auto& job) { return jobs_.find_job(job.first, job.second).ok(); });
+  };
+  for (int index = 0; index < 2000; ++index) add_job(fmt::format("tenant-{}", index));
+  add_job("acme");
+  add_job("acme");
+  EXPECT_EQ(count_results(), 2002);
+
+  world_.run_for(std::chrono::minutes(2));
+  add_job("acme");
+  add_job("acme");
+  for (const auto& [claims, id] : {ended_jobs.back(), ended_jobs[ended_jobs.size() - 2]})
+    EXPECT_TRUE(jobs_.find_job(claims, id).ok());
+  EXPECT_EQ(count_results(), BackupJobs::kMaxEndedJobCount);
+}
+
 TEST_F(BackupJobsTest, RepetitionRunsAFailedRestoreAgainUnlessItWasCancelled) {
   BackupCall call = make_call(pb::BackupRequest::RESTORE, "acme");
   call.idempotency_key = "key";

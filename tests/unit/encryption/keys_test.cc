@@ -5,6 +5,7 @@
 
 #include "common/files.h"
 #include "encryption/key_file.h"
+#include "encryption/replaced_keys.h"
 #include "encryption/sealing.h"
 #include "encryption/wrapped_key.h"
 #include "protocol/config_limits.h"
@@ -32,6 +33,27 @@ TEST(SealingTest, UnusablePublicKeyIsRefused) {
                                   valid.substr(1) + "x", std::string(64, '0')}) {
     EXPECT_EQ(PublicKey::parse(text).status().code(), StatusCode::kInvalidArgument) << text;
   }
+}
+
+TEST(ReplacedKeysTest, KeyIsKeptUnlessANewerOneRemainsInTheFile) {
+  const std::filesystem::path directory = fmt::format("{}/keys-{}", testing::TempDir(), ::getpid());
+  ASSERT_EQ(create_private_directory(directory), Status());
+  // Each digit stands for one key, and the newest is first.
+  const auto load_keys = [&](std::string_view digits) {
+    std::string content;
+    for (const char digit : digits) content += std::string(64, digit) + '\n';
+    EXPECT_EQ(write_file_atomically(directory / kKeyFileName, content), Status());
+    return KeyFile::load(directory / kKeyFileName).value_or(KeyFile());
+  };
+  for (const auto& [file, expected] : std::vector<std::pair<const char*, const char*>>{
+           {"1", ""}, {"21", ""}, {"2", ""}, {"32", ""}, {"2", "3"}, {"4", "32"}, {"4", "32"},
+           {"42", "3"}, {"423", ""}, {"4", ""}}) {
+    EXPECT_EQ(retain_replaced_keys(directory / "state", load_keys(file)).value().list_versions(),
+              load_keys(expected).list_versions())
+        << file;
+  }
+  EXPECT_FALSE(std::filesystem::exists(directory / "state" / kReplacedKeyFileName));
+  std::filesystem::remove_all(directory);
 }
 
 RC_GTEST_PROP(WrappedKeyTest, TextRoundTripsAndHasOneMeaning,
