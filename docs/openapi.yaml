@@ -669,7 +669,9 @@ paths:
     post:
       operationId: revert_snapshot_group
       summary: Revert every volume of a complete group. All must be detached
-      parameters: [*idempotency_key]
+      parameters:
+        - *idempotency_key
+        - {name: revision, in: query, description: The group's `revision` that the caller last read. Any other gives 412., schema: {type: string}}
       responses: {"200": *empty, default: *error}
   /v1/zones/{zone}/top-volumes:
     parameters: [*timeout, *zone]
@@ -759,6 +761,7 @@ paths:
       description: Without `force`, fails while the server has a replica or a `retention_reason`.
       parameters:
         - {name: force, in: query, schema: {type: boolean, default: false}}
+        - &zone_revision {$ref: "#/components/parameters/ZoneRevision"}
       responses: {"200": *empty, default: *error}
   /v1/zones/{zone}/servers/{server}/mode:
     parameters: [*timeout, *zone, *server]
@@ -853,6 +856,7 @@ paths:
     put:
       operationId: set_default_layout
       summary: Divide the zone's large new volumes into segments (operators)
+      parameters: [*zone_revision]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DefaultLayout"}}}
@@ -870,6 +874,7 @@ paths:
     put:
       operationId: set_zone_encryption
       summary: Encrypt every new volume of the zone, and refuse plaintext clones (operators)
+      parameters: [*zone_revision]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ZoneEncryption"}}}
@@ -887,6 +892,7 @@ paths:
     put:
       operationId: set_witness_timeout
       summary: State that the zone's disks are never restored from images (operators)
+      parameters: [*zone_revision]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/WitnessTimeout"}}}
@@ -896,6 +902,7 @@ paths:
     post:
       operationId: release_awaited
       summary: Serve the volumes whose restarted replica waits for a server that is down (operators)
+      parameters: [*zone_revision]
       description: >-
         The caller states that no disk was restored from an image. Such a disk could lack
         acknowledged writes.
@@ -918,6 +925,7 @@ paths:
     post:
       operationId: rebuild_zone
       summary: Start a rebuild of the zone's records, or decide what it left in doubt (operators)
+      parameters: [*zone_revision]
       description: >
         `accept` without `volume_id` declares that all of the zone's servers have reported. `accept`
         and `discard` fail with 503 until they have taken effect, so repeat them.
@@ -1006,7 +1014,7 @@ paths:
       parameters:
         - *idempotency_key
         - *tenant
-        - {name: group, in: query, description: Deletes every backup of its group snapshot, schema: {type: boolean}}
+        - {name: group, in: query, description: Deletes the backup of each volume of its group snapshot. Fails if a volume has several, schema: {type: boolean}}
       responses: *backup_job_responses
   /v1/backup-stores/{store}/backups/{backup_id}/verify:
     parameters: [*timeout, *store, *backup_id]
@@ -1146,6 +1154,11 @@ components:
       name: settings_revision
       in: query
       description: The `settings_revision` of the recovery status that the caller last read. Any other gives 412.
+      schema: {type: string, pattern: "^[0-9a-f]{16}$"}
+    ZoneRevision:
+      name: revision
+      in: query
+      description: The `revision` in the summary of the server list that the caller last read. Any other gives 412.
       schema: {type: string, pattern: "^[0-9a-f]{16}$"}
     Revision:
       name: revision
@@ -1509,6 +1522,7 @@ components:
           enum: [healthy, degraded, unavailable, pending, incomplete]
           description: That of its worst snapshot, or `incomplete` while it has fewer than `volume_count` members
         created_at: {type: string, format: date-time}
+        revision: {type: [string, "null"], description: Only when one group is shown. It changes with each of its volumes' revisions}
         volume_count: *count
         members:
           type: array
@@ -1860,6 +1874,7 @@ components:
           type: integer
           description: Volumes with a snapshot that a member lacks and no running member holds intact
         feature_level: *count
+        revision: {type: [string, "null"], description: Null while the controller is not upgraded}
         notices: {type: array, items: {type: string}, description: What waits for an operator}
     ServerList:
       type: object

@@ -84,6 +84,13 @@ pb::ControllerRequest RoutedCall::make_controller_request() const {
   return result;
 }
 
+Result<pb::ControllerRequest> RoutedCall::make_zone_change_request() const {
+  BULKHEAD_ASSIGN_OR_RETURN(revision, get_query_revision("revision"));
+  pb::ControllerRequest result = make_controller_request();
+  result.set_revision(revision);
+  return result;
+}
+
 Result<pb::ControllerRequest> RoutedCall::make_tenant_request() const {
   pb::ControllerRequest result = make_controller_request();
   const auto tenant = query.find("tenant");

@@ -60,7 +60,10 @@ struct RoutedCall {
   [[nodiscard]] Result<std::uint64_t> get_query_revision(std::string_view key) const;
   // Has the caller's tenant, role and quota.
   [[nodiscard]] pb::ControllerRequest make_controller_request() const;
-  // As above, but an operator acts for the tenant of the query parameter `tenant`.
+  // As above, with the query parameter `revision`.
+  [[nodiscard]] Result<pb::ControllerRequest> make_zone_change_request() const;
+  // Like make_controller_request(), but an operator acts for the tenant of the query parameter
+  // `tenant`.
   [[nodiscard]] Result<pb::ControllerRequest> make_tenant_request() const;
   [[nodiscard]] CallTicket make_ticket(CallPriority priority = CallPriority::kNormal) const;
   // For one of several zones, so that a zone that hangs leaves time to report on the others.

@@ -60,7 +60,7 @@ void create_with_key_on_demand(const CallPointer& call, const VolumeRequest& tar
       [call, target, add_key](const Result<pb::ControllerReply>& reply) {
         if (is_key_required(reply) && !target.request.create_volume().has_wrapped_key()) {
           return wrap_data_key(call, *target.zone, target.request.tenant(), DataKey::generate(),
-                                                    forward_errors(call, add_key));
+                               forward_errors(call, add_key));
         }
         if (!reply.ok()) return call->fail(reply.status());
         record_subject(*call, *target.zone, reply->volume());
@@ -68,8 +68,9 @@ void create_with_key_on_demand(const CallPointer& call, const VolumeRequest& tar
       });
 }
 
-// A backup may have an old wrapping key, which the restored volume would pass on to its own backups.
-// A restore needs no key service, so after a failure the volume keeps the backup's wrapped key.
+// A backup may have an old wrapping key, which the restored volume would pass on to its own
+// backups. A restore needs no key service, so after a failure the volume keeps the backup's wrapped
+// key.
 void create_with_rewrapped_key(const CallPointer& call, const VolumeRequest& target) {
   const auto create = [call, target = target](const Result<pb::WrappedKey>& key) mutable {
     if (key.ok()) *target.request.mutable_create_volume()->mutable_wrapped_key() = *key;
@@ -81,12 +82,12 @@ void create_with_rewrapped_key(const CallPointer& call, const VolumeRequest& tar
   // Only a successful unwrap by Vault shows that it has the tenant's key.
   if (service.uses_vault() && wrapped.provider() != pb::WrappedKey::VAULT)
     return create_with_key_on_demand(call, target);
-  service.unwrap_key(
-      target.request.tenant(), wrapped, timeout,
-      [&service, tenant = target.request.tenant(), timeout,
-       create = create](const Result<DataKey>& key) mutable {
-        key.ok() ? service.wrap_key(tenant, *key, timeout, create) : create(key.status());
-      });
+  service.unwrap_key(target.request.tenant(), wrapped, timeout,
+                     [&service, tenant = target.request.tenant(), timeout,
+                      create = create](const Result<DataKey>& key) mutable {
+                       key.ok() ? service.wrap_key(tenant, *key, timeout, create)
+                                : create(key.status());
+                     });
 }
 
 // `on_sealed` receives an empty key if the client is to use no cipher.
@@ -161,8 +162,8 @@ void rewrap_data_key(const CallPointer& call, const VolumeRequest& target,
     *target.request.mutable_update_volume()->mutable_wrapped_key() = key;
     send_volume_request(call, std::move(target), respond_with_volume).IgnoreError();
   };
-  const auto wrap_again = [zone = target.zone, tenant = config.tenant(), store_key](const CallPointer& call,
-                                                                const DataKey& key) {
+  const auto wrap_again = [zone = target.zone, tenant = config.tenant(), store_key](
+                              const CallPointer& call, const DataKey& key) {
     wrap_data_key(call, *zone, tenant, key, forward_errors(call, store_key));
   };
   call->context.key_service.unwrap_key(config.tenant(), config.wrapped_key(),
@@ -189,7 +190,7 @@ Status set_zone_encryption(const CallPointer& call) {
   JsonReader body = JsonReader::parse(call->request.body);
   const bool is_default = body.get_bool("is_default");
   BULKHEAD_RETURN_IF_ERROR(body.finish());
-  pb::ControllerRequest request = call->make_controller_request();
+  BULKHEAD_ASSIGN_OR_RETURN(request, call->make_zone_change_request());
   request.mutable_set_zone_encryption()->set_is_default(is_default);
   send_zone_encryption_request(call, *zone, std::move(request),
                                [call, is_default](const pb::ZoneEncryption&) {
@@ -253,7 +254,7 @@ void add_encryption_routes(Router& router) {
     router.add_route({"POST", path + "/rewrap", Access::kTenant, rewrap_volume, {"revision"}});
   const std::string path = "/v1/zones/{zone}/encryption";
   router.add_route({"GET", path, Access::kTenant, show_zone_encryption});
-  router.add_route({"PUT", path, Access::kOperator, set_zone_encryption});
+  router.add_route({"PUT", path, Access::kOperator, set_zone_encryption, {"revision"}});
 }
 
 }  // namespace bulkhead

@@ -17,6 +17,11 @@
 namespace bulkhead {
 namespace {
 
+// A program of an earlier release may have none.
+JsonView render_revision(std::uint64_t revision) {
+  return revision != 0 ? JsonView(fmt::format("{:016x}", revision)) : JsonView();
+}
+
 // The sums over a server's nodes.
 struct ServerTotals {
   const pb::NodeDescription* first_node = nullptr;
@@ -200,8 +205,7 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
        {"attached_agent_id", render_optional_text(volume.agent_id())},
        {"migration", render_migration(volume)},
        {"pending_operations", render_array(config.operations(), render_operation)},
-       {"revision",
-        volume.revision() != 0 ? JsonView(fmt::format("{:016x}", volume.revision())) : JsonView()},
+       {"revision", render_revision(volume.revision())},
        {"labels", render_labels(config.attributes())},
        {"is_protected", config.attributes().is_protected()},
        {"is_encrypted", config.has_wrapped_key()},
@@ -281,9 +285,7 @@ JsonView render_recovery_status(const std::string& zone, const pb::RecoveryStatu
   const auto& counts = status.queued_count_by_reason();
   const pb::UpdateRecoverySettings& settings = status.settings();
   return {{"zone", zone},
-          {"settings_revision", status.settings_revision() != 0
-                                    ? JsonView(fmt::format("{:016x}", status.settings_revision()))
-                                    : JsonView()},
+          {"settings_revision", render_revision(status.settings_revision())},
           {"budget", status.budget()},
           {"budget_bytes_per_second", status.budget_bytes_per_second()},
           {"copy_limit_bytes_per_second", status.has_copy_limit_bytes_per_second()
@@ -398,6 +400,7 @@ JsonView render_zone_summary(const pb::ZoneStatus& status) {
           {"degraded_snapshot_volume_count", status.degraded_snapshot_volume_count()},
           {"unavailable_snapshot_volume_count", status.unavailable_snapshot_volume_count()},
           {"feature_level", to_number(to_feature_level(status.feature_level()))},
+          {"revision", render_revision(status.revision())},
           {"notices", notices}};
 }
 

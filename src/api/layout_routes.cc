@@ -31,7 +31,7 @@ Status set_default_layout(const CallPointer& call) {
   layout.set_segment_size_bytes(read_segment_size(body));
   layout.set_threshold_bytes(body.get_count("threshold_bytes", layout.segment_size_bytes()));
   BULKHEAD_RETURN_IF_ERROR(body.finish());
-  pb::ControllerRequest request = call->make_controller_request();
+  BULKHEAD_ASSIGN_OR_RETURN(request, call->make_zone_change_request());
   *request.mutable_set_default_layout() = layout;
   zone->call_controller(
       std::move(request), call->make_ticket(),
@@ -57,7 +57,7 @@ std::uint64_t read_segment_size(JsonReader& body) {
 void add_layout_routes(Router& router) {
   const std::string path = "/v1/zones/{zone}/default-layout";
   router.add_route({"GET", path, Access::kOperator, show_default_layout});
-  router.add_route({"PUT", path, Access::kOperator, set_default_layout});
+  router.add_route({"PUT", path, Access::kOperator, set_default_layout, {"revision"}});
 }
 
 }  // namespace bulkhead

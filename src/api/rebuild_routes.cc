@@ -42,7 +42,7 @@ Status control_rebuild(const CallPointer& call) {
   if (body.volume_id() != 0) {
     call->subject_id = format_volume_id(zone->get_name(), VolumeId(body.volume_id()));
   }
-  pb::ControllerRequest request = call->make_controller_request();
+  BULKHEAD_ASSIGN_OR_RETURN(request, call->make_zone_change_request());
   *request.mutable_control_rebuild() = std::move(body);
   zone->call_controller(
       std::move(request), call->make_ticket(CallPriority::kHigh),
@@ -55,7 +55,8 @@ Status control_rebuild(const CallPointer& call) {
 }  // namespace
 
 void add_rebuild_routes(Router& router) {
-  router.add_route({"POST", "/v1/zones/{zone}/rebuild", Access::kOperator, control_rebuild});
+  router.add_route(
+      {"POST", "/v1/zones/{zone}/rebuild", Access::kOperator, control_rebuild, {"revision"}});
 }
 
 }  // namespace bulkhead

@@ -40,4 +40,32 @@ Router::Match Router::match_request(std::string_view method,
   return match;
 }
 
+std::vector<const Route*> Router::list_routes() const {
+  std::vector<const Route*> routes;
+  routes.reserve(entries_.size());
+  for (const Entry& entry : entries_) routes.push_back(&entry.route);
+  return routes;
+}
+
+Router create_api_router() {
+  Router router;
+  add_volume_routes(router);
+  add_deletion_routes(router);
+  add_listing_routes(router);
+  add_snapshot_routes(router);
+  add_snapshot_group_routes(router);
+  add_schedule_routes(router);
+  add_backup_routes(router);
+  add_event_routes(router);
+  add_zone_routes(router);
+  add_maintenance_routes(router);
+  add_layout_routes(router);
+  add_encryption_routes(router);
+  add_rebuild_routes(router);
+  add_witness_routes(router);
+  add_token_routes(router);
+  add_page_routes(router);
+  return router;
+}
+
 }  // namespace bulkhead

@@ -30,6 +30,7 @@ class Router {
   void add_route(Route route);
   [[nodiscard]] Match match_request(std::string_view method,
                                     const std::vector<std::string>& segments) const;
+  [[nodiscard]] std::vector<const Route*> list_routes() const;
 
  private:
   struct Entry {
@@ -38,6 +39,8 @@ class Router {
   };
   std::vector<Entry> entries_;
 };
+
+Router create_api_router();
 
 void add_volume_routes(Router& router);
 void add_deletion_routes(Router& router);

@@ -93,22 +93,6 @@ ApiService::ApiService(Runtime& runtime, Network& network, TokenKeys keys, ApiOp
     for (auto& [name, zone] : context_.zones)
       backup_claimers_.emplace_back(runtime, zone, *context_.backup_jobs, context_.keys);
   }
-  add_volume_routes(router_);
-  add_deletion_routes(router_);
-  add_listing_routes(router_);
-  add_snapshot_routes(router_);
-  add_snapshot_group_routes(router_);
-  add_schedule_routes(router_);
-  add_backup_routes(router_);
-  add_event_routes(router_);
-  add_zone_routes(router_);
-  add_maintenance_routes(router_);
-  add_layout_routes(router_);
-  add_encryption_routes(router_);
-  add_rebuild_routes(router_);
-  add_witness_routes(router_);
-  add_token_routes(router_);
-  add_page_routes(router_);
 }
 
 void ApiService::handle_request(HttpRequest request, HttpResponder responder) {

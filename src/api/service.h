@@ -52,7 +52,7 @@ class ApiService {
 
   ApiContext context_;
   std::list<BackupClaimer> backup_claimers_;
-  Router router_;
+  Router router_ = create_api_router();
   RejectionPacer pacer_;
   std::map<int, std::uint64_t> response_counts_;
   absl::AnyInvocable<void(std::string)> write_audit_record_;

@@ -1,5 +1,8 @@
 // Calls about group snapshots.
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include "api/json_reader.h"
 #include "api/router.h"
 #include "api/snapshot_views.h"
@@ -9,6 +12,15 @@
 
 namespace bulkhead {
 namespace {
+
+// The concatenation of its volumes' revisions.
+JsonView render_group_revision(const pb::SnapshotGroup& group) {
+  std::string revision;
+  for (const pb::SnapshotGroup::Member& member : group.members()) {
+    if (member.volume_revision() != 0) revision += fmt::format("{:016x}", member.volume_revision());
+  }
+  return render_optional_text(revision);
+}
 
 // Responds with the reply's group, or with an empty object if it has none.
 Status send_group_request(const CallPointer& call, ZoneClient* zone, pb::ControllerRequest request,
@@ -20,7 +32,9 @@ Status send_group_request(const CallPointer& call, ZoneClient* zone, pb::Control
             const auto& groups = reply.snapshot_group_page().groups();
             if (groups.empty()) return call->respond(JsonView::object());
             call->subject_id = format_group_id(zone->get_name(), groups[0].group_id());
-            call->respond(render_snapshot_group(zone->get_name(), groups[0]), http_status);
+            JsonView group = render_snapshot_group(zone->get_name(), groups[0]);
+ if (call->request.method == "GET") group["revision"] = render_group_revision(groups[0]);
+ call->respond(group, http_status);
           }));
   return {};
 }
@@ -56,6 +70,19 @@ Status create_snapshot_group(const CallPointer& call) {
   return send_group_request(call, zone, std::move(request), 201);
 }
 
+Status parse_group_revision(const std::string& text, pb::SnapshotGroupRequest& request) {
+  constexpr std::size_t kDigitCount = 16;
+  for (const absl::string_view digits : absl::StrSplit(text, absl::ByLength(kDigitCount))) {
+    std::uint64_t revision = 0;
+    if (digits.size() != kDigitCount || !absl::SimpleHexAtoi(digits, &revision)) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "revision is '{}', not the field 'revision' of the group", text);
+    }
+    request.add_revisions(revision);
+  }
+  return {};
+}
+
 template <pb::SnapshotGroupRequest::Action kAction>
 Status call_snapshot_group(const CallPointer& call) {
   BULKHEAD_RETURN_IF_ERROR(JsonReader::parse(call->request.body).finish());
@@ -64,6 +91,9 @@ Status call_snapshot_group(const CallPointer& call) {
   pb::ControllerRequest request = call->make_controller_request();
   request.mutable_snapshot_group()->set_action(kAction);
   request.mutable_snapshot_group()->set_group_id(id.number);
+  if (const auto revision = call->query.find("revision"); revision != call->query.end())
+    BULKHEAD_RETURN_IF_ERROR(
+        parse_group_revision(revision->second, *request.mutable_snapshot_group()));
   call->subject_id = format_group_id(id.zone, id.number);
   return send_group_request(call, zone, std::move(request));
 }
@@ -104,7 +134,8 @@ void add_snapshot_group_routes(Router& router) {
   router.add_route({"POST", groups, kAccess, create_snapshot_group, {"tenant"}});
   router.add_route({"GET", group, kAccess, call_snapshot_group<Request::GET>});
   router.add_route({"DELETE", group, kAccess, call_snapshot_group<Request::DELETE>});
-  router.add_route({"POST", group + "/revert", kAccess, call_snapshot_group<Request::REVERT>});
+  router.add_route(
+      {"POST", group + "/revert", kAccess, call_snapshot_group<Request::REVERT>, {"revision"}});
 }
 
 }  // namespace bulkhead

@@ -24,7 +24,7 @@ JsonView render_release(const pb::WitnessReply& reply) {
 
 Status forward_request(const CallPointer& call, const pb::WitnessRequest& body, Renderer render) {
   BULKHEAD_ASSIGN_OR_RETURN(zone, call->find_path_zone());
-  pb::ControllerRequest request = call->make_controller_request();
+  BULKHEAD_ASSIGN_OR_RETURN(request, call->make_zone_change_request());
   *request.mutable_witness() = body;
   zone->call_controller(
       std::move(request), call->make_ticket(CallPriority::kHigh),
@@ -65,8 +65,10 @@ Status release_awaited(const CallPointer& call) {
 void add_witness_routes(Router& router) {
   const std::string path = "/v1/zones/{zone}/recovery";
   router.add_route({"GET", path + "/witness-timeout", Access::kOperator, show_witness_timeout});
-  router.add_route({"PUT", path + "/witness-timeout", Access::kOperator, set_witness_timeout});
-  router.add_route({"POST", path + "/release-awaited", Access::kOperator, release_awaited});
+  router.add_route(
+      {"PUT", path + "/witness-timeout", Access::kOperator, set_witness_timeout, {"revision"}});
+  router.add_route(
+      {"POST", path + "/release-awaited", Access::kOperator, release_awaited, {"revision"}});
 }
 
 }  // namespace bulkhead

@@ -126,7 +126,7 @@ Status remove_server(const CallPointer& call) {
   if (force != "true" && force != "false") {
     return make_error(StatusCode::kInvalidArgument, "force is '{}', not true or false", force);
   }
-  pb::ControllerRequest request = call->make_controller_request();
+  BULKHEAD_ASSIGN_OR_RETURN(request, call->make_zone_change_request());
   request.mutable_remove_server()->set_server_name(server_name);
   request.mutable_remove_server()->set_is_forced(force == "true");
   zone->call_controller(
@@ -227,8 +227,11 @@ void add_zone_routes(Router& router) {
       {"PUT", zone + "/recovery/budget", Access::kOperator, set_budget, {"settings_revision"}});
   router.add_route({"GET", zone + "/servers", Access::kOperator, list_servers});
   router.add_route({"GET", zone + "/max-volume-size", Access::kTenant, show_max_volume_size});
-  router.add_route(
-      {"DELETE", zone + "/servers/{server}", Access::kOperator, remove_server, {"force"}});
+  router.add_route({"DELETE",
+                    zone + "/servers/{server}",
+                    Access::kOperator,
+                    remove_server,
+                    {"force", "revision"}});
 }
 
 }  // namespace bulkhead

@@ -126,6 +126,14 @@ class RequestRunner {
       return std::vector{std::move(named)};
     if (!is_deletion) return find_complete_group(store_, named, transfer_.thread_count);
     BULKHEAD_ASSIGN_OR_RETURN(backups, list_group_backups(store_, named, transfer_.thread_count));
+    std::set<std::string> volume_ids;
+    for (const Backup& backup : backups) {
+      if (volume_ids.insert(backup.manifest->source().volume_id()).second) continue;
+      return make_error(StatusCode::kFailedPrecondition,
+                        "the group snapshot has several backups of volume {}, and one may replace "
+                        "another\nDelete the backups one by one, without --group.",
+                        backup.manifest->source().volume_name());
+    }
     // The named one is the last, so that an interrupted deletion can be repeated.
     std::stable_partition(backups.begin(), backups.end(), [&](const Backup& backup) {
       return backup.format_id() != named.format_id();

@@ -10,6 +10,7 @@
 #include "api/key_service.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/server_calls.h"
 #include "cli/volume_resolver.h"
 #include "cli/volume_view.h"
 #include "cli/zone_rewrap.h"
@@ -43,8 +44,9 @@ Status set_zone_encryption(const CliSession& session) {
   if (value != "on" && value != "off")
     return make_error(StatusCode::kInvalidArgument, "VALUE is {:?}\nWrite on or off.", value);
   BULKHEAD_ASSIGN_OR_RETURN(encryption,
-                            session.api.call({"PUT", session.get_zone_target("/encryption"),
-                                              json::object({{"is_default", value == "on"}})}));
+                            change_zone(session, session.get_zone(),
+                                        {"PUT", session.get_zone_target("/encryption"),
+                                         json::object({{"is_default", value == "on"}})}));
   return print_result(session.arguments, encryption, format_zone_encryption);
 }
 
@@ -135,8 +137,10 @@ CommandList list_encryption_commands() {
       make_api_command({"encryption rewrap",
                         "Wrap the keys of a zone's volumes with the current wrapping key",
                         "encryption rewrap --zone a",
-                        {zone, {"--tenant", kOptional, "TENANT", "Only this tenant's volumes"},
- {"--old-key", kOptional, "NAME", "Fail while a volume, also a deleted one, needs this key"}}},
+                        {zone,
+                         {"--tenant", kOptional, "TENANT", "Only this tenant's volumes"},
+                         {"--old-key", kOptional, "NAME",
+                          "Fail while a volume, also a deleted one, needs this key"}}},
                        rewrap_zone),
   };
 }

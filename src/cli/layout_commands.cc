@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/server_calls.h"
 #include "cli/session.h"
 #include "common/units.h"
 
@@ -33,8 +34,9 @@ Status set_default_layout(const CliSession& session) {
   BULKHEAD_RETURN_IF_ERROR(
       arguments.parse_into("--segment-size", parse_size, body["segment_size_bytes"]));
   BULKHEAD_RETURN_IF_ERROR(arguments.parse_into("--above", parse_size, body["threshold_bytes"]));
-  BULKHEAD_ASSIGN_OR_RETURN(
-      layout, session.api.call({"PUT", session.get_zone_target("/default-layout"), body}));
+  BULKHEAD_ASSIGN_OR_RETURN(layout,
+                            change_zone(session, session.get_zone(),
+                                        {"PUT", session.get_zone_target("/default-layout"), body}));
   return print_result(arguments, layout, format_default_layout);
 }
 

@@ -97,11 +97,27 @@ Status purge_deleted_volume(const CliSession& session) {
                       fmt::format("Purged {}.", session.arguments.get_text("NAME")));
 }
 
+// `volume list-deleted` prints the same name for a deleted volume as for its live successor.
+Status check_purge_is_unambiguous(const CliSession& session, const json& volume) {
+  if (parse_volume_id(session.arguments.get_text("NAME")).ok()) return {};
+  BULKHEAD_ASSIGN_OR_RETURN(
+      deleted,
+      fetch_deleted_volumes(session, format_field(volume, "zone"),
+                            "&name=" + encode_url_component(format_field(volume, "name"))));
+  if (deleted.empty()) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "{} names a live volume and a deleted one\nPurge {} for the live one, or {} "
+                    "for the deleted one.",
+                    get_qualified_name(volume), format_field(volume, "id"),
+                    format_field(deleted.front(), "id"));
+}
+
 Status delete_volume(const CliSession& session) {
   const bool is_purge = session.arguments.has("--purge");
   const Result<json> volume = fetch_volume(session, UncertainName::kRefuse);
   if (is_purge && absl::IsNotFound(volume.status())) return purge_deleted_volume(session);
   BULKHEAD_RETURN_IF_ERROR(volume.status());
+  if (is_purge) BULKHEAD_RETURN_IF_ERROR(check_purge_is_unambiguous(session, *volume));
   const std::string id = format_field(*volume, "id");
   const std::string remedy = volume->value("is_protected", false)
                                  ? fmt::format("Run `bulkhead volume protect {} --undo`.", id)

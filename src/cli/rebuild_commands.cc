@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/server_calls.h"
 #include "cli/session.h"
 #include "cli/volume_resolver.h"
 
@@ -10,7 +11,8 @@ using nlohmann::json;
 
 Status send_zone_action(const CliSession& session, const char* action, std::string_view outcome) {
   BULKHEAD_RETURN_IF_ERROR(
-      session.api.call({"POST", session.get_zone_target("/rebuild"), {{"action", action}}})
+      change_zone(session, session.get_zone(),
+                  {"POST", session.get_zone_target("/rebuild"), {{"action", action}}})
           .status());
   return print_result(
       session.arguments, {{"zone", session.get_zone()}},
@@ -20,11 +22,12 @@ Status send_zone_action(const CliSession& session, const char* action, std::stri
 Status send_volume_action(const CliSession& session, const char* action, std::string_view verb) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kRefuse));
   const std::string id = format_field(volume, "id");
-  BULKHEAD_RETURN_IF_ERROR(session.api
-                               .call({"POST",
-                                      make_zone_target(format_field(volume, "zone"), "/rebuild"),
-                                      {{"action", action}, {"volume_id", id}}})
-                               .status());
+  const std::string zone = format_field(volume, "zone");
+  BULKHEAD_RETURN_IF_ERROR(
+      change_zone(
+          session, zone,
+          {"POST", make_zone_target(zone, "/rebuild"), {{"action", action}, {"volume_id", id}}})
+          .status());
   return print_result(session.arguments, {{"id", id}}, fmt::format("{} {}.\n", verb, id));
 }
 

@@ -175,8 +175,8 @@ Status configure_recovery(const CliSession& session) {
   const Result<json> timeout =
       witness_timeout.is_null()
           ? session.query_placement(timeout_target)
-          : session.api.call(
-                {"PUT", timeout_target, {{"witness_timeout_seconds", witness_timeout}}});
+          : change_zone(session, session.get_zone(),
+                        {"PUT", timeout_target, {{"witness_timeout_seconds", witness_timeout}}});
   if (!timeout.ok() && !witness_timeout.is_null()) return timeout.status();
   if (timeout.ok()) status["settings"].update(*timeout);
   return print_result(arguments, status, format_settings);
@@ -202,16 +202,21 @@ Status release_awaited(const CliSession& session) {
                       kReleaseCondition);
   }
   BULKHEAD_ASSIGN_OR_RETURN(
-      release, session.api.call({"POST", session.get_zone_target("/recovery/release-awaited")}));
+      release, change_zone(session, session.get_zone(),
+                           {"POST", session.get_zone_target("/recovery/release-awaited")}));
   return print_result(session.arguments, release, format_release);
 }
 
 Status prioritize_volume(const CliSession& session) {
   const bool is_prioritized = !session.arguments.has("--undo");
-  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kAccept));
+  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
   BULKHEAD_ASSIGN_OR_RETURN(
       status,
-      session.api.call({"PUT", target + "/priority", {{"is_prioritized", is_prioritized}}}));
+      call_with_revision(
+          session,
+          {"PUT", get_volume_target(volume) + "/priority", {{"is_prioritized", is_prioritized}}},
+          make_zone_target(format_field(volume, "zone"), "/recovery?entry_limit=0"),
+          "/settings_revision"));
   return print_result(session.arguments, status,
                       is_prioritized ? "The volume is recovered before all others."
                                      : "The volume has its normal priority.");

@@ -19,20 +19,14 @@ std::string get_server_target(const CliSession& session, const std::string& name
 }
 
 Result<json> change_zone_settings(const CliSession& session, const ApiRequest& request) {
-  // Each mismatch means that another caller's change has succeeded, and a script may change all
-  // servers of a rack at once.
-  constexpr int kMaxAttemptCount = 100;
-  for (int attempt_count = 1;; ++attempt_count) {
-    BULKHEAD_ASSIGN_OR_RETURN(
-        status, session.api.call({"GET", session.get_zone_target("/recovery?entry_limit=0")}));
-    ApiRequest ordered = request;
-    // An older API or placement service has no revision.
-    if (status.value("settings_revision", json()).is_string()) {
-      ordered.target += "?settings_revision=" + format_field(status, "settings_revision");
-    }
-    Result<json> result = session.api.call(ordered);
-    if (!absl::IsAborted(result.status()) || attempt_count == kMaxAttemptCount) return result;
-  }
+  return call_with_revision(session, request, session.get_zone_target("/recovery?entry_limit=0"),
+                            "/settings_revision");
+}
+
+Result<json> change_zone(const CliSession& session, const std::string& zone,
+                         const ApiRequest& request) {
+  return call_with_revision(session, request, make_zone_target(zone, "/servers"),
+                            "/summary/revision");
 }
 
 Status set_mode(const CliSession& session, const std::string& name, const std::string& mode) {

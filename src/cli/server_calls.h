@@ -17,6 +17,9 @@ std::string get_server_target(const CliSession& session, const std::string& name
 // Sends a change with the zone's settings revision, so that it cannot undo a later one if it is
 // delayed. Returns the recovery status.
 Result<nlohmann::json> change_zone_settings(const CliSession& session, const ApiRequest& request);
+// Sends a statement about `zone`, or a setting of its controller, with the zone's revision.
+Result<nlohmann::json> change_zone(const CliSession& session, const std::string& zone,
+                                   const ApiRequest& request);
 Status set_mode(const CliSession& session, const std::string& name, const std::string& mode);
 
 // The recovery queue by reason, as the end of a line of progress. Empty if the queue is.

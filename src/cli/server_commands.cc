@@ -66,7 +66,8 @@ Status remove_server(const CliSession& session) {
   // Before the removal, which may resume a rebuild and so suspend all calls.
   BULKHEAD_ASSIGN_OR_RETURN(list, session.api.call({"GET", session.get_zone_target("/servers")}));
   BULKHEAD_RETURN_IF_ERROR(
-      add_remedy(session.api.call({"DELETE", get_server_target(session, name) + query}),
+      add_remedy(change_zone(session, session.get_zone(),
+                             {"DELETE", get_server_target(session, name) + query}),
                  StatusCode::kFailedPrecondition, remedy)
           .status());
   const json* server = find_by_name(list.at("servers"), name);

@@ -80,6 +80,25 @@ Result<nlohmann::json> add_remedy(Result<nlohmann::json> result, StatusCode code
   return make_error(code, "{}\n{}", get_message(result.status()), remedy);
 }
 
+Result<nlohmann::json> call_with_revision(const CliSession& session, const ApiRequest& request,
+                                          const std::string& source_target, const char* pointer) {
+  // A script may change all servers of a rack at once.
+  constexpr int kMaxAttemptCount = 100;
+  const nlohmann::json::json_pointer path(pointer);
+  for (int attempt_count = 1;; ++attempt_count) {
+    BULKHEAD_ASSIGN_OR_RETURN(source, session.api.call({"GET", source_target}));
+    ApiRequest ordered = request;
+    // An API instance or a service of an earlier release may have no revision.
+    if (source.contains(path) && source[path].is_string()) {
+      ordered.target +=
+          fmt::format("{}{}={}", ordered.target.find('?') == std::string::npos ? '?' : '&',
+                      path.back(), source[path].get<std::string>());
+    }
+    Result<nlohmann::json> result = session.api.call(ordered);
+    if (!absl::IsAborted(result.status()) || attempt_count == kMaxAttemptCount) return result;
+  }
+}
+
 Parameter make_zone_parameter() {
   return {"--zone", Parameter::Kind::kRequired, "ZONE", "The zone's name"};
 }

@@ -37,6 +37,11 @@ Command make_api_command(Command command, std::function<Status(const CliSession&
 Result<nlohmann::json> add_remedy(Result<nlohmann::json> result, StatusCode code,
                                   std::string_view remedy);
 
+// Reads the revision at `pointer` in the reply of `source_target`, and sends `request` with it as
+// the query parameter of the same name. It repeats both while another change gets in between.
+Result<nlohmann::json> call_with_revision(const CliSession& session, const ApiRequest& request,
+                                          const std::string& source_target, const char* pointer);
+
 // The required --zone.
 Parameter make_zone_parameter();
 

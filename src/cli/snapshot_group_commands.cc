@@ -111,7 +111,9 @@ Status delete_snapshot_group(const CliSession& session) {
 
 Status revert_snapshot_group(const CliSession& session) {
   BULKHEAD_ASSIGN_OR_RETURN(id, resolve_group_id(session));
-  BULKHEAD_RETURN_IF_ERROR(session.api.call({"POST", get_group_target(id) + "/revert"}).status());
+  BULKHEAD_RETURN_IF_ERROR(call_with_revision(session, {"POST", get_group_target(id) + "/revert"},
+                                              get_group_target(id), "/revision")
+                               .status());
   return print_result(session.arguments, json::object({{"id", id}}),
                       fmt::format("Reverted the volumes of group snapshot {}.", id));
 }

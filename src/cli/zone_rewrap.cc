@@ -78,7 +78,8 @@ class ZoneRewrapper {
     if (name.empty()) return {};
     const std::string id = format_field(volume, "id");
     if (!rewrapped_ids_.contains(id)) {
-      const Result<json> result = change_volume(session_, volume, "POST", "/rewrap", json::object());
+      const Result<json> result =
+          change_volume(session_, volume, "POST", "/rewrap", json::object());
       const Status& status = result.status();
       if (absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status)) return status;
       if (absl::IsNotFound(status)) {
@@ -119,8 +120,9 @@ Status print_pass(const CliSession& session, const RewrapPass& pass, std::size_t
   }
   return print_result(
       session.arguments, result,
-      fmt::format("Rewrapped the keys of {}.{}", format_count(rewrapped_count, "volume"),
-                  rows.size() > 1 ? " These wrapping keys are in use:\n" + format_table(rows) : ""));
+      fmt::format(
+          "Rewrapped the keys of {}.{}", format_count(rewrapped_count, "volume"),
+          rows.size() > 1 ? " These wrapping keys are in use:\n" + format_table(rows) : ""));
 }
 
 // A mistyped name would pass the check, because no volume has it.

@@ -187,7 +187,10 @@ void AdminService::refuse_growth(const AdminCallPointer& call, const Status& err
   const auto repeat = [this, call, error] { refuse_growth(call, error); };
   if (configs_.is_changing(id)) return configs_.run_when_idle(id, repeat);
   if (!is_propagated(zone_.volumes, **current)) return segments_.run_when_propagated(id, repeat);
-  auto planned = plan_change(**current, make_limits_request(request), "");
+  const pb::ControllerRequest limits_request = make_limits_request(request);
+  if (has_applied_request(**current, compute_request_fingerprint(limits_request)))
+    return reply_after_confirmation(call, error);
+  auto planned = plan_change(**current, limits_request, "");
   if (!planned.ok()) return reply_after_confirmation(call, planned.status());
   if (!planned->has_value()) return reply_after_confirmation(call, error);
   write_limiter_.charge_request(request, **planned, runtime_.get_time());

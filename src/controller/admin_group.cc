@@ -201,6 +201,19 @@ void AdminService::wait_for_group(const AdminCallPointer& call,
   joiner.finish();
 }
 
+void AdminService::mark_group_volumes(const AdminCallPointer& call,
+                                      const pb::ControllerRequest& part,
+                                      std::vector<pb::VolumeRecord> volumes) {
+  if (Status status = write_limiter_.check_request(part, runtime_.get_time()); !status.ok())
+    return reply_after_confirmation(call, status);
+  CompletionCounter commits([this, call] { change_group(call); });
+  for (pb::VolumeRecord& volume : volumes) {
+    write_limiter_.charge_request(part, volume, runtime_.get_time());
+    commit_volume(std::move(volume), RecordWriter::Priority::kRequest, commits.add_callback());
+  }
+  commits.finish();
+}
+
 void AdminService::change_group(const AdminCallPointer& call) {
   const pb::ControllerRequest& request = call->get_request();
   const std::uint64_t group_id = request.snapshot_group().group_id();
@@ -227,16 +240,11 @@ void AdminService::change_group(const AdminCallPointer& call) {
   std::vector<pb::ControllerRequest> parts;
   if (is_revert) {
     if (!group.ok()) return reply_after_confirmation(call, group.status());
-    for (const pb::SnapshotGroup::Member& member : group->members()) {
-      parts.push_back(make_group_part(request, VolumeId(member.volume_id()), group_id,
-                                      member.snapshot().label().name()));
-    }
-    const bool is_repeated = std::ranges::all_of(parts, [this](const pb::ControllerRequest& part) {
-      return has_applied_request(*zone_.volumes.find(VolumeId(part.volume().volume_id())),
-                                 compute_request_fingerprint(part));
-    });
-    if (Status status = check_group_revert(zone_, *group); !status.ok() && !is_repeated)
-      return reply_after_confirmation(call, status);
+    parts = make_revert_parts(request, *group);
+    Result<std::vector<pb::VolumeRecord>> marked_volumes = plan_group_revert(zone_, *group, parts);
+    if (!marked_volumes.ok()) return reply_after_confirmation(call, marked_volumes.status());
+    if (!marked_volumes->empty())
+      return mark_group_volumes(call, parts.front(), *std::move(marked_volumes));
   } else {
     for (const VolumeId id : *ids) parts.push_back(make_group_part(request, id, group_id, ""));
   }

@@ -61,6 +61,9 @@ class AdminService {
   void wait_for_group(const AdminCallPointer& call,
                       const std::vector<pb::ControllerRequest>& parts);
   // A deletion or a revert, as one call to each volume.
+  // Commits the result of plan_group_revert(), and then continues the call.
+  void mark_group_volumes(const AdminCallPointer& call, const pb::ControllerRequest& part,
+                          std::vector<pb::VolumeRecord> volumes);
   void change_group(const AdminCallPointer& call);
   void wait_for_snapshot_space(const AdminCallPointer& call, const char* cause);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);

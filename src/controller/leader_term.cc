@@ -5,6 +5,7 @@
 #include "common/injected_bug.h"
 #include "controller/rebuild/rebuild_rules.h"
 #include "controller/state/etcd_keys.h"
+#include "controller/state/zone_revision.h"
 #include "protocol/timing.h"
 
 namespace bulkhead {
@@ -38,11 +39,14 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Network& network, Etcd& etcd, LeaderEle
   zone_.backlog_queue_size = backlog_queue_size;
   zone_.max_clones_per_holder = max_clones_per_holder;
   zone_.name = placement_.zone;
+  zone_.term_key = election.get_fence().key;
   zone_.identity = identity;
 }
 
 void LeaderTerm::handle_call(const AdminCallPointer& call) {
   if (zone_.needs_rebuild) return call->send_reply(make_rebuilding_error());
+  if (Status status = advance_zone_revision(zone_, call->get_request()); !status.ok())
+    return call->send_reply(status);
   if (call->get_request().has_witness()) return witnesses_->handle_call(call);
   if (call->get_request().has_schedule() || call->get_request().has_poll_backups())
     return schedules_->handle_call(call);

@@ -10,6 +10,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/check.h"
+#include "common/file_descriptor.h"
 #include "common/files.h"
 #include "encryption/aes.h"
 #include "security/crypto.h"

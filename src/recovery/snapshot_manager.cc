@@ -59,6 +59,7 @@ void SnapshotManager::apply_plan(const pb::SnapshotPlan& plan) {
   std::set<SnapshotId> deferred_ids;
   for (const std::uint64_t snapshot_id : plan.deleted_snapshot_ids()) {
     if (may_hold_reverted_block(replicas_, *replica)) {
+      planned_snapshots.erase(SnapshotId(snapshot_id));  // No client may read it any more.
       deferred_ids.emplace(snapshot_id);
     } else {
       delete_snapshot(SnapshotId(snapshot_id));

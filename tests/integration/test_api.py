@@ -161,7 +161,8 @@ def test_calls_without_a_key_displace_no_key(tenant: Api) -> None:
     tenant.call(*first_call)
     for _ in range(20):
         tenant.call("PATCH", path, {"limits": {"iops": 200}})
-    assert tenant.call(*first_call)["limits"]["iops"] == 200
+    assert "after the idempotency key's call" in tenant.send(*first_call).body["error"]["cause"]
+    assert tenant.call("GET", path)["limits"]["iops"] == 200
 
 
 def test_repeated_snapshot_create_returns_no_later_snapshot(tenant: Api) -> None:

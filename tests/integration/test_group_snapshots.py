@@ -158,6 +158,16 @@ def create_written_group(cluster: Cluster) -> Any:
     return group
 
 
+def test_delayed_revert_does_not_apply_after_a_later_one(cluster: Cluster) -> None:
+    group, api = create_written_group(cluster), Api.load(cluster.config_path)
+    path = f"/v1/snapshot-groups/{group['id']}"
+    delayed = f"{path}/revert?revision={api.call('GET', path)['revision']}"
+    cluster.cli.run("snapshot", "revert-group", group["id"])
+    assert api.send("POST", delayed).status == 412
+    assert api.send("POST", delayed[:-1]).status == 400
+    api.call("POST", f"{path}/revert?revision={api.call('GET', path)['revision']}")
+
+
 def test_group_is_cloned_and_reverted_after_a_loss_of_etcd(cluster: Cluster) -> None:
     cli = cluster.cli
     group = create_written_group(cluster)
@@ -210,5 +220,11 @@ def test_backup_and_restore_keep_a_group_together(
         cli.run(*restore, f"--suffix=-{index}")
     for name, index in itertools.product(("data", "wal"), range(2)):
         assert read_counter(cluster, f"{name}-{index}") == 1
-    cli.run("backup", "delete", alone["id"], "--from", url, "--group")
+    replacements = cli.run("backup", "create", "wal@s", "--to", url, "--group", "--full")["members"]
+    deletion = ("backup", "delete", backups[0]["id"], "--from", url, "--group")
+    assert "several backups of volume" in cli.run_failing(*deletion)
+    for backup_id in {backup["id"] for backup in [alone, *backups]}:
+        cli.run("backup", "delete", backup_id, "--from", url)
+    cli.run("backup", "verify", replacements[0]["id"], "--from", url, "--group")
+    cli.run("backup", "delete", replacements[0]["id"], "--from", url, "--group")
     assert cli.run("backup", "list", "--from", url)["backups"] == []

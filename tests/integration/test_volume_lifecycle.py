@@ -24,6 +24,19 @@ def list_deleted_names(cluster: Cluster) -> list[str]:
     return [volume["name"] for volume in cluster.cli.run("volume", "list-deleted")["volumes"]]
 
 
+def test_purge_refuses_the_name_of_a_live_and_a_deleted_volume(cluster: Cluster) -> None:
+    cli = cluster.cli
+    deleted = cluster.create_volume("db", MIB)
+    cli.run("volume", "delete", "a/db")
+    live = cluster.create_volume("db", MIB)
+    error = cli.run_failing("volume", "delete", "a/db", "--purge")
+    assert live["id"] in error and deleted["id"] in error
+    cli.run("volume", "delete", deleted["id"], "--purge")
+    assert cluster.get_volume("a/db")["id"] == live["id"]
+    cli.run("volume", "delete", "a/db", "--purge")
+    assert cli.run("volume", "list")["volumes"] == list_deleted_names(cluster) == []
+
+
 def test_undelete_returns_the_data_after_a_server_loss_and_name_reuse(cluster: Cluster) -> None:
     cli, data = cluster.cli, generate_data(3 * MIB)
     volume = cli.run("volume", "create", "db", "--zone", "a", "--size=3M", "--segment-size=1M")

@@ -4,7 +4,9 @@
 #include "controller/rebuild/rebuild_rules.h"
 #include "controller/snapshots/snapshot_operations.h"
 #include "controller/snapshots/snapshot_rules.h"
+#include "controller/volumes/description_limit.h"
 #include "controller/volumes/segment_rules.h"
+#include "controller/volumes/volume_rules.h"
 #include "protocol/group_limits.h"
 
 namespace bulkhead {
@@ -14,9 +16,35 @@ namespace {
 constexpr std::size_t kMaxGroupPairCount = 4096;
 constexpr std::size_t kGroupPagePairCount = 1024;
 
+constexpr std::uint64_t kUnmatchedRevision = 1;
+
 Status make_missing_group_error(const ZoneState& zone) {
   if (zone.may_lack_volumes()) return make_unconfirmed_error(zone);
   return absl::NotFoundError("there is no group snapshot with this id in this zone");
+}
+
+Status check_group_revert(const ZoneState& zone, const pb::SnapshotGroup& group) {
+  if (std::cmp_less(group.members_size(), group.volume_count())) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "only {} of the group's {} volumes still have their snapshot, so a revert "
+                      "would not be consistent",
+                      group.members_size(), group.volume_count());
+  }
+  for (const pb::SnapshotGroup::Member& member : group.members()) {
+    const pb::VolumeRecord& volume = *zone.volumes.find(VolumeId(member.volume_id()));
+    if (!volume.attachment_secret().empty()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "volume {} is attached to host {}: detach all of the group's volumes first",
+                        volume.name(), volume.attached_host());
+    }
+    if (member.snapshot().copy_count() < 2) {
+      return make_error(StatusCode::kUnavailable,
+                        "snapshot {} of volume {} is pending or degraded: retry once it has two "
+                        "copies",
+                        member.snapshot().label().name(), volume.name());
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -68,7 +96,6 @@ Status start_group_snapshot(const VolumeTable& table, std::span<pb::VolumeRecord
 pb::ControllerRequest make_group_part(pb::ControllerRequest request, VolumeId volume_id,
                                       std::uint64_t group_id, const std::string& snapshot_name) {
   const pb::SnapshotGroupRequest::Action action = request.snapshot_group().action();
-  request.clear_revision();
   request.mutable_volume()->set_volume_id(volume_id);
   pb::ChangeSnapshot& change = *request.mutable_change_snapshot();
   if (action == pb::SnapshotGroupRequest::DELETE) change.set_action(pb::ChangeSnapshot::DELETE);
@@ -100,6 +127,7 @@ Result<pb::SnapshotGroup> describe_group(const ZoneState& zone, const GroupIndex
     pb::SnapshotGroup::Member& member = *group.add_members();
     member.set_volume_id(id);
     member.set_volume_name(volume.name());
+    member.set_volume_revision(compute_revision(volume));
     *member.mutable_snapshot() = list.snapshots(0);
     member.mutable_snapshot()->mutable_label()->clear_secret();
     group.set_tenant(volume.tenant());
@@ -137,28 +165,46 @@ Duration find_longest_group_wait(const VolumeTable& table, WallTime now) {
   return longest_wait;
 }
 
-Status check_group_revert(const ZoneState& zone, const pb::SnapshotGroup& group) {
-  if (std::cmp_less(group.members_size(), group.volume_count())) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "only {} of the group's {} volumes still have their snapshot, so a revert "
-                      "would not be consistent",
-                      group.members_size(), group.volume_count());
-  }
+std::vector<pb::ControllerRequest> make_revert_parts(const pb::ControllerRequest& request,
+                                                     const pb::SnapshotGroup& group) {
+  const auto& revisions = request.snapshot_group().revisions();
+  std::vector<pb::ControllerRequest> parts;
   for (const pb::SnapshotGroup::Member& member : group.members()) {
-    const pb::VolumeRecord& volume = *zone.volumes.find(VolumeId(member.volume_id()));
-    if (!volume.attachment_secret().empty()) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "volume {} is attached to host {}: detach all of the group's volumes first",
-                        volume.name(), volume.attached_host());
-    }
-    if (member.snapshot().copy_count() < 2) {
-      return make_error(StatusCode::kUnavailable,
-                        "snapshot {} of volume {} is pending or degraded: retry once it has two "
-                        "copies",
-                        member.snapshot().label().name(), volume.name());
-    }
+    pb::ControllerRequest& part = parts.emplace_back(make_group_part(
+        request, VolumeId(member.volume_id()), group.group_id(), member.snapshot().label().name()));
+    if (revisions.empty()) continue;
+    // A revision covers its volume's id, so it can match no other volume.
+    const bool is_current = std::ranges::count(revisions, member.volume_revision()) > 0;
+    part.set_revision(is_current ? member.volume_revision() : kUnmatchedRevision);
   }
-  return {};
+  return parts;
+}
+
+Result<std::vector<pb::VolumeRecord>> plan_group_revert(
+    const ZoneState& zone, const pb::SnapshotGroup& group,
+    const std::vector<pb::ControllerRequest>& parts) {
+  std::vector<pb::VolumeRecord> marked_volumes;
+  bool is_repeated = true;
+  Status status;
+  for (const pb::ControllerRequest& part : parts) {
+    const pb::VolumeRecord& volume = *zone.volumes.find(VolumeId(part.volume().volume_id()));
+    const auto planned = plan_change(volume, part, "");
+    status.Update(planned.status());
+    if (has_applied_request(volume, compute_request_fingerprint(part))) continue;
+    is_repeated = false;
+    const std::string& name = part.change_snapshot().name();
+    // Release 0.5.0 would never clear the mark of a volume without segments.
+    if (volume.attributes().partly_reverted_snapshot() == name || parts.size() == 1 ||
+        zone.feature_level < FeatureLevel::kLevel5) {
+      continue;
+    }
+    pb::VolumeRecord& marked = marked_volumes.emplace_back(volume);
+    marked.mutable_attributes()->set_partly_reverted_snapshot(name);
+    status.Update(check_description_limit(volume, marked));
+  }
+  if (!is_repeated) BULKHEAD_RETURN_IF_ERROR(check_group_revert(zone, group));
+  BULKHEAD_RETURN_IF_ERROR(status);
+  return marked_volumes;
 }
 
 }  // namespace bulkhead

@@ -30,7 +30,12 @@ pb::SnapshotGroupPage list_groups(const ZoneState& zone, const GroupIndex& index
                                   const pb::ControllerRequest& request, WallTime now);
 // Since the start of the oldest attempt at a pending group. 0 if there is none.
 Duration find_longest_group_wait(const VolumeTable& table, WallTime now);
-// Fails if a volume is known to refuse its revert.
-Status check_group_revert(const ZoneState& zone, const pb::SnapshotGroup& group);
+std::vector<pb::ControllerRequest> make_revert_parts(const pb::ControllerRequest& request,
+                                                     const pb::SnapshotGroup& group);
+// Fails if a volume is known to refuse its part. Returns the records to commit before any volume
+// reverts: they refuse an attach until their own revert has completed.
+Result<std::vector<pb::VolumeRecord>> plan_group_revert(
+    const ZoneState& zone, const pb::SnapshotGroup& group,
+    const std::vector<pb::ControllerRequest>& parts);
 
 }  // namespace bulkhead

@@ -102,7 +102,7 @@ bool apply_revert_outcome(pb::VolumeRecord& volume, RevertOutcome outcome, Refus
     return true;
   }
   catalog.set_reverted_fingerprint(catalog.pending_revert_fingerprint());
-  if (volume.has_layout() && (is_reverted || catalog.was_whole_before_revert()))
+  if (volume.has_attributes() && (is_reverted || catalog.was_whole_before_revert()))
     volume.mutable_attributes()->clear_partly_reverted_snapshot();
   catalog.clear_was_whole_before_revert();
   remove_operation(volume, pb::VolumeOperation::kRevert);

@@ -314,9 +314,9 @@ Status check_not_partly_reverted(const pb::VolumeRecord& volume) {
   const std::string& name = volume.attributes().partly_reverted_snapshot();
   if (name.empty()) return {};
   return make_error(StatusCode::kFailedPrecondition,
-                    "only some segments of volume {} may have reverted to snapshot {}: repeat the "
+                    "only some {} of volume {} may have reverted to snapshot {}: repeat the "
                     "revert, or delete that snapshot to accept the mixed content",
-                    volume.name(), name);
+                    volume.has_layout() ? "segments" : "volumes in the group", volume.name(), name);
 }
 
 }  // namespace bulkhead

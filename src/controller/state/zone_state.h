@@ -77,6 +77,8 @@ struct ZoneState {
   SnapshotTable snapshots;
   SnapshotUsageTable snapshot_usages{volumes};
   std::string name;
+  std::string term_key;  // Unique to this leader's term.
+  std::uint64_t operator_call_count = 0;
   pb::ZoneIdentity identity;
   pb::DefaultLayout default_layout;
   pb::ZoneEncryption encryption;

@@ -6,6 +6,7 @@
 #include "common/volume_id.h"
 #include "controller/nodes/awaited_servers.h"
 #include "controller/rebuild/rebuild_rules.h"
+#include "controller/state/zone_revision.h"
 #include "controller/volumes/segment_rules.h"
 #include "controller/volumes/volume_policy.h"
 #include "controller/volumes/volume_rules.h"
@@ -400,6 +401,7 @@ std::string explain_retention(const ZoneState& zone, const NodeState& node,
 
 pb::ZoneStatus describe_zone(const ZoneState& zone) {
   pb::ZoneStatus status;
+  status.set_revision(compute_zone_revision(zone));
   count_volumes_by_health(zone, status);
   const SnapshotHealth snapshots = summarize_snapshot_health(zone);
   describe_snapshot_health(snapshots, status);

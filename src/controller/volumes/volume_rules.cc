@@ -1,5 +1,7 @@
 #include "controller/volumes/volume_rules.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 
 #include "common/injected_bug.h"
@@ -375,6 +377,38 @@ Status check_same_body(const pb::VolumeRecord& record, const pb::ControllerReque
                     record.name());
 }
 
+bool has_updated_attributes(const pb::VolumeRecord& record, const pb::ControllerRequest& request) {
+  const pb::UpdateVolume& update = request.update_volume();
+  pb::VolumeRecord updated = record;
+  if (!apply_attributes(updated, update).ok() ||
+      (update.has_limits() && !set_limits(updated, request, update.limits()).ok())) {
+    return false;
+  }
+  return updated.name() == record.name() && updated.iops_limit() == record.iops_limit() &&
+         updated.bytes_per_second_limit() == record.bytes_per_second_limit() &&
+         updated.attributes().is_protected() == record.attributes().is_protected() &&
+         google::protobuf::util::MessageDifferencer::Equals(updated.attributes().labels(),
+                                                            record.attributes().labels());
+}
+
+// Null unless a later call has undone the effect of the update, revert or snapshot deletion.
+const char* describe_undoing(const pb::VolumeRecord& record, const pb::ControllerRequest& request,
+                             const pb::AppliedRequest* applied) {
+  if (request.has_update_volume() && !has_updated_attributes(record, request)) return "changed";
+  const pb::ChangeSnapshot& change = request.change_snapshot();
+  const pb::SnapshotCatalog& catalog = record.snapshots();
+  if (change.action() == pb::ChangeSnapshot::DELETE && change.group_id() == 0 &&
+      (find_snapshot(record, change.name()) != nullptr ||
+       catalog.pending_label().name() == change.name())) {
+    return "given another snapshot of that name";
+  }
+  if (change.action() == pb::ChangeSnapshot::REVERT && applied != nullptr &&
+      applied->attachment_number() != record.attachment_number()) {
+    return "attached";
+  }
+  return nullptr;
+}
+
 // A repetition succeeds only if its caller may still rely on the first call's effect.
 Status check_repeated_change(const pb::VolumeRecord& record, const pb::ControllerRequest& request) {
   BULKHEAD_RETURN_IF_ERROR(check_same_body(record, request));
@@ -385,6 +419,11 @@ Status check_repeated_change(const pb::VolumeRecord& record, const pb::Controlle
                       record.name(), is_gone ? "deleted" : "restored");
   }
   const auto* applied = find_applied_request(record, compute_request_fingerprint(request));
+  if (const char* undoing = describe_undoing(record, request, applied)) {
+    return make_error(StatusCode::kAborted,
+                      "volume {} was {} after the idempotency key's call: use a new key",
+                      record.name(), undoing);
+  }
   if (is_snapshot_create(request) && applied != nullptr && applied->is_superseded()) {
     return make_error(StatusCode::kAborted,
                       "snapshot {} of volume {} was created again after the idempotency key's "

@@ -175,6 +175,24 @@ TEST_F(ConcurrentRevertTest, UnansweredRevertDelaysAnotherOnlyBriefly) {
   EXPECT_TRUE(is_other_reverting());
 }
 
+TEST_F(RevertTest, RepetitionFailsOnceTheVolumeHasBeenAttached) {
+  create_snapshotted_volume(1);
+  start_call(kRevertRequest);
+  answer_attempt(0, pb::SNAPSHOT_NOT_REFUSED);
+  expect_completion();
+  EXPECT_THAT(get_error_message(kRevertRequest), HasSubstr("was attached after"));
+}
+
+TEST_F(RevertTest, RepeatedDeletionFailsOnceAnotherSnapshotHasTheName) {
+  create_snapshotted_volume(1);
+  const std::string deletion =
+      "idempotency_key: 'd' volume {name: 'v'} change_snapshot {action: DELETE name: 's'}";
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(get_error_message(deletion), "");
+  start_call("volume {name: 'v'} change_snapshot {action: CREATE name: 's'}");
+  world_.run_for(100ms);
+  EXPECT_THAT(get_error_message(deletion), HasSubstr("another snapshot of that name"));
+}
+
 TEST_F(RevertTest, RefusalFailsACallThatStillWaits) {
   create_snapshotted_volume(1);
   const PendingReply reply = start_call(kRevertRequest);

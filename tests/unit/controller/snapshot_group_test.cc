@@ -64,6 +64,29 @@ class SnapshotGroupTest : public SnapshotZoneTest {
     store_labels();
     return wait_for_reply(reply).value().snapshot_group_page().groups().at(0);
   }
+  pb::SnapshotGroup create_detached_group() {
+    const PendingReply creation = start_create();
+    const std::array ids{get_pending_id(first_id_), get_pending_id(second_id_)};
+    cut_volumes(0, 0);
+    cut_volume(first_id_, 0, ids[0]);
+    cut_volume(second_id_, 0, ids[1]);
+    deliver_reports();
+    store_labels();
+    return wait_for_reply(creation).value().snapshot_group_page().groups().at(0);
+  }
+  bool is_reverting(VolumeId id) {
+    return find_operation(get_record(id), pb::VolumeOperation::kRevert) != nullptr;
+  }
+  void answer_revert(VolumeId id, pb::SnapshotRefusal refusal) {
+    wait_until([&] { return is_reverting(id); });
+    for (const std::uint64_t node_id : {1, 2}) {
+      pb::SnapshotProgress& progress = *get_report(node_id, id).mutable_progress();
+      progress.set_last_revert_number(
+          find_operation(get_record(id), pb::VolumeOperation::kRevert)->number());
+      progress.set_revert_refusal(refusal);
+    }
+    deliver_reports();
+  }
   int count_snapshots() {
     return get_record(first_id_).snapshots().entries_size() +
            get_record(second_id_).snapshots().entries_size();
@@ -222,15 +245,7 @@ TEST_F(SnapshotGroupTest, RefusedCreateChangesNoVolume) {
 }
 
 TEST_F(SnapshotGroupTest, RevertStartsNowhereWhileTheDeletionOfAPartIsBeingCommitted) {
-  const PendingReply creation = start_create();
-  const std::array ids{get_pending_id(first_id_), get_pending_id(second_id_)};
-  cut_volumes(0, 0);
-  cut_volume(first_id_, 0, ids[0]);
-  cut_volume(second_id_, 0, ids[1]);
-  deliver_reports();
-  store_labels();
-  const pb::SnapshotGroup group =
-      wait_for_reply(creation).value().snapshot_group_page().groups().at(0);
+  const pb::SnapshotGroup group = create_detached_group();
   etcd_.get_options().latency = {30ms, 30ms};
   start_call("volume {name: 'b'} change_snapshot {action: DELETE name: 's'}");
   world_.run_for(20ms);
@@ -238,6 +253,35 @@ TEST_F(SnapshotGroupTest, RevertStartsNowhereWhileTheDeletionOfAPartIsBeingCommi
   world_.run_for(1s);
   EXPECT_EQ(find_operation(get_record(first_id_), pb::VolumeOperation::kRevert), nullptr);
   EXPECT_THAT(wait_for_reply(reply).status().message(), HasSubstr("only 1 of the group's 2"));
+}
+
+TEST_F(SnapshotGroupTest, DelayedRevertStartsNowhereAfterAChangeOfOneVolume) {
+  const pb::SnapshotGroup group = create_detached_group();
+  const std::string revert = fmt::format(
+      "snapshot_group {{action: REVERT group_id: {} revisions: [{}, {}]}}", group.group_id(),
+      group.members(0).volume_revision(), group.members(1).volume_revision());
+  attach_volume("b");
+  call_for_volume("volume {name: 'b'} detach_volume {host: 'h' agent_id: 'agent'}");
+  EXPECT_THAT(get_error_message(revert), HasSubstr("has revision"));
+  EXPECT_FALSE(is_reverting(first_id_));
+  EXPECT_EQ(get_error_message("volume {name: 'a'} attach_volume {host: 'h'}"), "");
+}
+
+TEST_F(SnapshotGroupTest, VolumeThatHasNotFollowedTheRevertCannotBeAttached) {
+  const pb::SnapshotGroup group = create_detached_group();
+  const std::string attach = "volume {name: 'b'} attach_volume {host: 'h'}";
+  const PendingReply partial = start_call(format_call("REVERT", group));
+  answer_revert(first_id_, pb::SNAPSHOT_NOT_REFUSED);
+  answer_revert(second_id_, pb::SNAPSHOT_NO_SPACE);
+  EXPECT_FALSE(wait_for_reply(partial).ok());
+  replace_leader();
+  EXPECT_THAT(get_error_message(attach), HasSubstr("only some volumes in the group"));
+
+  world_.run_for(5s);
+  const PendingReply repeated = start_call(format_call("REVERT", group));
+  for (const VolumeId id : {first_id_, second_id_}) answer_revert(id, pb::SNAPSHOT_NOT_REFUSED);
+  EXPECT_EQ(wait_for_reply(repeated).status(), Status());
+  EXPECT_EQ(get_error_message(attach), "");
 }
 
 }  // namespace

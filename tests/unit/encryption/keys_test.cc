@@ -45,9 +45,16 @@ TEST(ReplacedKeysTest, KeyIsKeptUnlessANewerOneRemainsInTheFile) {
     EXPECT_EQ(write_file_atomically(directory / kKeyFileName, content), Status());
     return KeyFile::load(directory / kKeyFileName).value_or(KeyFile());
   };
-  for (const auto& [file, expected] : std::vector<std::pair<const char*, const char*>>{
-           {"1", ""}, {"21", ""}, {"2", ""}, {"32", ""}, {"2", "3"}, {"4", "32"}, {"4", "32"},
-           {"42", "3"}, {"423", ""}, {"4", ""}}) {
+  for (const auto& [file, expected] : std::vector<std::pair<const char*, const char*>>{{"1", ""},
+                                                                                       {"21", ""},
+                                                                                       {"2", ""},
+                                                                                       {"32", ""},
+                                                                                       {"2", "3"},
+                                                                                       {"4", "32"},
+                                                                                       {"4", "32"},
+                                                                                       {"42", "3"},
+                                                                                       {"423", ""},
+                                                                                       {"4", ""}}) {
     EXPECT_EQ(retain_replaced_keys(directory / "state", load_keys(file)).value().list_versions(),
               load_keys(expected).list_versions())
         << file;

@@ -161,6 +161,32 @@ TEST_F(CancelledRevertTest, TargetKeepsNoBlockOfItsOwnRevert) {
   EXPECT_EQ(read_value(volume_, kSecond), 'c');
 }
 
+// Node 1 inherits a bad block that its retained image lacks, and so defers the deletion.
+TEST_F(ServerSnapshotTest, DeletedSnapshotIsNotServedWhileItIsKeptForARepair) {
+  diverge_from_snapshot();
+  world.run_for(10s);
+  crash_server(1);
+  remirror(0, 2);
+  ASSERT_TRUE(write_value(volume_, kSecond, 'x'));
+  world.run_for(10s);
+  crash_server(2);
+  corrupt_blocks(0, 'x');
+  start_server(1);
+  remirror(0, 1);
+  pb::ConfigUpdate update;
+  *update.add_snapshot_plans() = plan;
+  send_update(1, update);
+  world.run_for(1s);
+  ASSERT_EQ(read_snapshot(1, 1, kFirst), 'a');
+
+  update.mutable_snapshot_plans(0)->clear_snapshots();
+  update.mutable_snapshot_plans(0)->add_deleted_snapshot_ids(1);
+  send_update(1, update);
+  world.run_for(20ms);
+  ASSERT_NE(get_store(1).find_snapshot({kVolumeId, SnapshotId(1)}), nullptr);
+  EXPECT_EQ(read_snapshot(1, 1, kFirst), std::nullopt);
+}
+
 TEST_F(ServerSnapshotTest, ScrubRepairsABlockThatOnlyASnapshotHolds) {
   diverge_from_snapshot();
   world.run_for(10s);
