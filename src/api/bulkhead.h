@@ -57,12 +57,20 @@ class Bulkhead {
   [[nodiscard]] Decisions handle_timer(Time now);
 
   [[nodiscard]] std::optional<Time> get_next_expiry() const;
-  [[nodiscard]] std::size_t get_in_flight_count() const { return start_times_.size(); }
+  [[nodiscard]] std::size_t get_in_flight_count() const { return started_calls_.size(); }
   [[nodiscard]] std::size_t get_queue_length() const { return queue_.size(); }
   [[nodiscard]] std::size_t get_limit() const { return limit_.get_limit(); }
   [[nodiscard]] bool is_circuit_open() const { return breaker_.is_open(); }
 
  private:
+  struct Call {
+    std::string tenant;
+    Time time;  // The expiry of a queued call, or the start of one in flight.
+  };
+
+  [[nodiscard]] std::size_t count_free_slots() const;
+  [[nodiscard]] bool has_slot(const std::string& tenant, std::size_t free_slot_count) const;
+  void start_call(CallId id, const std::string& tenant, Time now);
   Decisions advance_queue(Time now);
   // Records the decision for a call that has left `queue_`.
   Decision decide_queued_call(CallId id, Admission admission, Time now);
@@ -71,9 +79,10 @@ class Bulkhead {
   ConcurrencyLimit limit_;
   CircuitBreaker breaker_;
   FairQueue queue_;
-  std::map<CallId, Time> expiry_by_call_;
+  std::map<CallId, Call> queued_calls_;
   std::set<std::pair<Time, CallId>> calls_by_expiry_;
-  std::map<CallId, Time> start_times_;
+  std::map<CallId, Call> started_calls_;
+  std::map<std::string, std::size_t> started_counts_;  // By tenant.
   std::optional<CallId> probe_id_;
   Time progressed_at_;  // When a call last started or finished.
 };

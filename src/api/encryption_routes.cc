@@ -77,16 +77,15 @@ void create_with_rewrapped_key(const CallPointer& call, const VolumeRequest& tar
     create_with_key_on_demand(call, target);
   };
   KeyService& service = call->context.key_service;
-  const Duration timeout = get_key_timeout(*call) / 4;
+  KeyCall key_call = make_key_call(*call, target.request.tenant());
+  key_call.timeout /= 4;
   const pb::WrappedKey& wrapped = target.request.create_volume().wrapped_key();
   // Only a successful unwrap by Vault shows that it has the tenant's key.
   if (service.uses_vault() && wrapped.provider() != pb::WrappedKey::VAULT)
     return create_with_key_on_demand(call, target);
-  service.unwrap_key(target.request.tenant(), wrapped, timeout,
-                     [&service, tenant = target.request.tenant(), timeout,
-                      create = create](const Result<DataKey>& key) mutable {
-                       key.ok() ? service.wrap_key(tenant, *key, timeout, create)
-                                : create(key.status());
+  service.unwrap_key(key_call, wrapped,
+                     [&service, key_call, create = create](const Result<DataKey>& key) mutable {
+                       key.ok() ? service.wrap_key(key_call, *key, create) : create(key.status());
                      });
 }
 
@@ -103,7 +102,7 @@ void fetch_sealed_key(const CallPointer& call, const pb::VolumeConfig& config,
         config.name()));
   }
   call->context.key_service.unwrap_key(
-      config.tenant(), config.wrapped_key(), get_key_timeout(*call),
+      make_key_call(*call, config.tenant()), config.wrapped_key(),
       forward_errors(call, [public_key = *options.public_key, on_sealed = std::move(on_sealed)](
                                const CallPointer&, const DataKey& key) {
         on_sealed(public_key.seal_message(key.as_string_view()));
@@ -166,8 +165,8 @@ void rewrap_data_key(const CallPointer& call, const VolumeRequest& target,
                               const CallPointer& call, const DataKey& key) {
     wrap_data_key(call, *zone, tenant, key, forward_errors(call, store_key));
   };
-  call->context.key_service.unwrap_key(config.tenant(), config.wrapped_key(),
-                                       get_key_timeout(*call), forward_errors(call, wrap_again));
+  call->context.key_service.unwrap_key(make_key_call(*call, config.tenant()), config.wrapped_key(),
+                                       forward_errors(call, wrap_again));
 }
 
 Status rewrap_volume(const CallPointer& call) {

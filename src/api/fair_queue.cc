@@ -26,13 +26,23 @@ void FairQueue::remove(CallId id) {
   }
 }
 
-CallId FairQueue::pop_next() {
+std::optional<CallId> FairQueue::pop_next(absl::FunctionRef<bool(const std::string&)> is_eligible) {
   auto next = calls_by_tenant_.upper_bound(last_served_tenant_);
-  if (next == calls_by_tenant_.end()) next = calls_by_tenant_.begin();
-  last_served_tenant_ = next->first;
-  const CallId id = next->second.begin()->second;
-  remove(id);
-  return id;
+  for (std::size_t count = 0; count < calls_by_tenant_.size(); ++count, ++next) {
+    if (next == calls_by_tenant_.end()) next = calls_by_tenant_.begin();
+    if (!is_eligible(next->first)) continue;
+    last_served_tenant_ = next->first;
+    const CallId id = next->second.begin()->second;
+    remove(id);
+    return id;
+  }
+  return std::nullopt;
+}
+
+CallId FairQueue::pop_next() {
+  const std::optional<CallId> id = pop_next([](const std::string&) { return true; });
+  BULKHEAD_CHECK(id.has_value(), "the queue is empty");
+  return *id;
 }
 
 CallId FairQueue::pop_excess() {

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -20,6 +23,8 @@ class FairQueue {
  public:
   void push(CallId id, const std::string& tenant, CallPriority priority);
   void remove(CallId id);
+  // Empty unless `is_eligible` holds for a tenant with a call. It passes over the other tenants.
+  std::optional<CallId> pop_next(absl::FunctionRef<bool(const std::string&)> is_eligible);
   // These two require a queue that is not empty.
   CallId pop_next();
   // Removes the call that the tenant with the most calls would have served last.

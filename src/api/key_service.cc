@@ -65,23 +65,22 @@ auto KeyService::record_result(absl::AnyInvocable<void(Result<Value>)> on_done) 
   };
 }
 
-void KeyService::wrap_key(const std::string& tenant, const DataKey& key, Duration timeout,
-                          WrapCallback on_done) {
+void KeyService::wrap_key(const KeyCall& call, const DataKey& key, WrapCallback on_done) {
   auto finish_call = record_result(std::move(on_done));
   if (vault_ != nullptr) {
-    return vault_->wrap_key(
-        tenant, key, timeout,
-        [this, tenant, finish_call = std::move(finish_call)](Result<pb::WrappedKey> key) mutable {
-          if (key.ok()) last_vault_keys_[tenant] = *key;
-          finish_call(std::move(key));
-        });
+    return vault_->wrap_key(call, key,
+                            [this, tenant = call.tenant, finish_call = std::move(finish_call)](
+                                Result<pb::WrappedKey> key) mutable {
+                              if (key.ok()) last_vault_keys_[tenant] = *key;
+                              finish_call(std::move(key));
+                            });
   }
   const Result<KeyFile> file = load_key_file();
-  file.ok() ? finish_call(file->wrap_key(tenant, key)) : finish_call(file.status());
+  file.ok() ? finish_call(file->wrap_key(call.tenant, key)) : finish_call(file.status());
 }
 
-void KeyService::unwrap_key(const std::string& tenant, const pb::WrappedKey& wrapped,
-                            Duration timeout, UnwrapCallback on_done) {
+void KeyService::unwrap_key(const KeyCall& call, const pb::WrappedKey& wrapped,
+                            UnwrapCallback on_done) {
   auto check_key = [expected_id = wrapped.data_key_id(),
                     finish_call = record_result(std::move(on_done))](Result<DataKey> key) mutable {
     if (!key.ok() || compute_data_key_id(*key) == expected_id) return finish_call(std::move(key));
@@ -92,10 +91,10 @@ void KeyService::unwrap_key(const std::string& tenant, const pb::WrappedKey& wra
   if (wrapped.provider() == pb::WrappedKey::KEY_FILE) {
     const Result<KeyFile> file = load_key_file();
     if (replaced_keys_.has_version(wrapped.wrapping_key_version()))
-      return check_key(replaced_keys_.unwrap_key(tenant, wrapped));
-    return check_key(file.ok() ? file->unwrap_key(tenant, wrapped) : file.status());
+      return check_key(replaced_keys_.unwrap_key(call.tenant, wrapped));
+    return check_key(file.ok() ? file->unwrap_key(call.tenant, wrapped) : file.status());
   }
-  if (vault_ != nullptr) return vault_->unwrap_key(tenant, wrapped, timeout, std::move(check_key));
+  if (vault_ != nullptr) return vault_->unwrap_key(call, wrapped, std::move(check_key));
   check_key(absl::FailedPreconditionError(
       "Vault has wrapped the volume's key, and the API's configuration has no [encryption.vault]"));
 }

@@ -27,11 +27,9 @@ class KeyService {
   static Result<KeyService> create(EventLoop& loop, const KeyProviderConfig& config);
 
   // The callbacks may run before the call returns. The service must not move after its first call.
-  void wrap_key(const std::string& tenant, const DataKey& key, Duration timeout,
-                WrapCallback on_done);
+  void wrap_key(const KeyCall& call, const DataKey& key, WrapCallback on_done);
   // Never returns another key than the one that was wrapped.
-  void unwrap_key(const std::string& tenant, const pb::WrappedKey& wrapped, Duration timeout,
-                  UnwrapCallback on_done);
+  void unwrap_key(const KeyCall& call, const pb::WrappedKey& wrapped, UnwrapCallback on_done);
 
   // Notices a replacement of the key file.
   Result<KeyFile> load_key_file();

@@ -30,7 +30,7 @@ class CheckedWrap : public std::enable_shared_from_this<CheckedWrap> {
     if (!service.uses_vault()) return wrap_key();
     const pb::WrappedKey* last_key = service.find_last_vault_key(tenant_);
     if (last_key == nullptr) return search_zone("");
-    service.unwrap_key(tenant_, *last_key, get_key_timeout(*call_),
+    service.unwrap_key(make_key_call(*call_, tenant_), *last_key,
                        [self = shared_from_this()](const Result<DataKey>& key) {
                          // After a destruction on purpose, no volume may need the key any more.
                          if (absl::IsFailedPrecondition(key.status())) return self->search_zone("");
@@ -70,7 +70,7 @@ class CheckedWrap : public std::enable_shared_from_this<CheckedWrap> {
     const std::string id =
         format_volume_id(remaining_zones_.front()->get_name(), VolumeId(config.volume_id()));
     call_->context.key_service.unwrap_key(
-        tenant_, config.wrapped_key(), get_key_timeout(*call_),
+        make_key_call(*call_, tenant_), config.wrapped_key(),
         [self = shared_from_this(), id](const Result<DataKey>& key) {
           if (key.ok()) return self->wrap_key();
           if (!absl::IsFailedPrecondition(key.status())) return self->on_done_(key.status());
@@ -83,8 +83,7 @@ class CheckedWrap : public std::enable_shared_from_this<CheckedWrap> {
   }
 
   void wrap_key() {
-    call_->context.key_service.wrap_key(tenant_, key_, get_key_timeout(*call_),
-                                        std::move(on_done_));
+    call_->context.key_service.wrap_key(make_key_call(*call_, tenant_), key_, std::move(on_done_));
   }
 
   CallPointer call_;
@@ -97,8 +96,14 @@ class CheckedWrap : public std::enable_shared_from_this<CheckedWrap> {
 
 }  // namespace
 
-Duration get_key_timeout(const RoutedCall& call) {
-  return std::max(Duration::zero(), (call.deadline - call.context.runtime.get_time()) * 9 / 10);
+KeyCall make_key_call(const RoutedCall& call, std::string tenant) {
+  const auto id = call.path_parameters.find("volume_id");
+  // Leaves time for the key service's error to reach the caller before its own timeout.
+  const Duration timeout = (call.deadline - call.context.runtime.get_time()) * 9 / 10;
+  return {id != call.path_parameters.end()
+              ? parse_volume_id(id->second).value_or(RegionalVolumeId()).zone
+              : call.path_parameters.at("zone"),
+          std::move(tenant), std::max(Duration::zero(), timeout)};
 }
 
 void wrap_data_key(const CallPointer& call, ZoneClient& zone, const std::string& tenant,

@@ -4,8 +4,7 @@
 
 namespace bulkhead {
 
-// Leaves time for the key service's error to reach the caller before its own timeout.
-Duration get_key_timeout(const RoutedCall& call);
+KeyCall make_key_call(const RoutedCall& call, std::string tenant);
 
 // Wraps `key` for a volume of `zone`. Vault silently creates a tenant's missing key, and the
 // restore of the lost one would then destroy whatever the new one has wrapped. So this fails while

@@ -33,8 +33,8 @@ Status send_group_request(const CallPointer& call, ZoneClient* zone, pb::Control
             if (groups.empty()) return call->respond(JsonView::object());
             call->subject_id = format_group_id(zone->get_name(), groups[0].group_id());
             JsonView group = render_snapshot_group(zone->get_name(), groups[0]);
- if (call->request.method == "GET") group["revision"] = render_group_revision(groups[0]);
- call->respond(group, http_status);
+            if (call->request.method == "GET") group["revision"] = render_group_revision(groups[0]);
+            call->respond(group, http_status);
           }));
   return {};
 }

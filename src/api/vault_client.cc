@@ -76,12 +76,12 @@ Result<std::unique_ptr<VaultClient>> VaultClient::create(EventLoop& loop, VaultC
 }
 
 VaultClient::VaultClient(EventLoop& loop, VaultConfig config, std::shared_ptr<TlsContext> tls)
-    : config_(std::move(config)),
-      client_(loop, {.connect = {.address = config_.address, .tls = std::move(tls)},
-                     .max_body_size = kMaxVaultReplySize}) {}
+    : loop_(loop),
+      config_(std::move(config)),
+      client_options_{.connect = {.address = config_.address, .tls = std::move(tls)},
+                      .max_body_size = kMaxVaultReplySize} {}
 
-void VaultClient::wrap_key(const std::string& tenant, const DataKey& key, Duration timeout,
-                           WrapCallback on_done) {
+void VaultClient::wrap_key(const KeyCall& call, const DataKey& key, WrapCallback on_done) {
   auto on_reply = [data_key_id = compute_data_key_id(key),
                    on_done = std::move(on_done)](Result<std::string> text) mutable {
     if (!text.ok()) return on_done(text.status());
@@ -92,13 +92,13 @@ void VaultClient::wrap_key(const std::string& tenant, const DataKey& key, Durati
     on_done(absl::FailedPreconditionError(
         "Vault's ciphertext has an unknown form; the tenant's key must be of type aes256-gcm96"));
   };
-  call_transit("encrypt", tenant,
+  call_transit("encrypt", call,
                {{"plaintext", absl::Base64Escape(std::string(key.as_string_view()))}}, "ciphertext",
-               timeout, std::move(on_reply));
+               std::move(on_reply));
 }
 
-void VaultClient::unwrap_key(const std::string& tenant, const pb::WrappedKey& wrapped,
-                             Duration timeout, UnwrapCallback on_done) {
+void VaultClient::unwrap_key(const KeyCall& call, const pb::WrappedKey& wrapped,
+                             UnwrapCallback on_done) {
   auto on_reply = [on_done = std::move(on_done)](const Result<std::string>& text) mutable {
     if (!text.ok()) return on_done(text.status());
     std::string bytes;
@@ -109,16 +109,17 @@ void VaultClient::unwrap_key(const std::string& tenant, const pb::WrappedKey& wr
   };
   const std::string ciphertext =
       format_wrapping_key(wrapped) + ':' + absl::Base64Escape(wrapped.ciphertext());
-  call_transit("decrypt", tenant, {{"ciphertext", ciphertext}}, "plaintext", timeout,
-               std::move(on_reply));
+  call_transit("decrypt", call, {{"ciphertext", ciphertext}}, "plaintext", std::move(on_reply));
 }
 
-void VaultClient::call_transit(const char* operation, const std::string& tenant,
-                               const nlohmann::json& body, const char* field, Duration timeout,
+void VaultClient::call_transit(const char* operation, const KeyCall& call,
+                               const nlohmann::json& body, const char* field,
                                absl::AnyInvocable<void(Result<std::string>)> on_done) {
-  const auto tenant_count = pending_counts_.find(tenant);
-  if (pending_count_ >= kMaxPendingKeyCallCount ||
-      (tenant_count != pending_counts_.end() &&
+  const std::string& tenant = call.tenant;
+  ZoneQueue& queue = queues_.try_emplace(call.zone, loop_, client_options_).first->second;
+  const auto tenant_count = queue.pending_counts.find(tenant);
+  if (queue.pending_count >= kMaxPendingKeyCallCount ||
+      (tenant_count != queue.pending_counts.end() &&
        tenant_count->second >= kMaxPendingKeyCallCountPerTenant)) {
     return on_done(make_shed_error(StatusCode::kUnavailable, "too many calls wait for Vault"));
   }
@@ -129,20 +130,25 @@ void VaultClient::call_transit(const char* operation, const std::string& tenant,
   }
   // A tenant's name may end with a character that a key's name must not end with.
   const std::string key_name = fmt::format("{}-{}-volumes", config_.key_prefix, tenant);
-  ++pending_count_;
-  ++pending_counts_[tenant];
-  client_.send({.method = "POST",
-                .target = fmt::format("/v1/{}/{}/{}", config_.mount, operation,
-                                      encode_url_component(key_name)),
-                .headers = {{"X-Vault-Token", *token}, {"Content-Type", "application/json"}},
-                .body = body.dump()},
-               timeout,
-               [this, tenant, key_name, field,
-                on_done = std::move(on_done)](const Result<HttpResponse>& response) mutable {
-                 --pending_count_;
-                 if (--pending_counts_.at(tenant) == 0) pending_counts_.erase(tenant);
-                 on_done(read_reply(response, key_name, field));
-               });
+  ++queue.pending_count;
+  ++queue.pending_counts[tenant];
+  queue.client.send({.method = "POST",
+                     .target = fmt::format("/v1/{}/{}/{}", config_.mount, operation,
+                                           encode_url_component(key_name)),
+                     .headers = {{"X-Vault-Token", *token}, {"Content-Type", "application/json"}},
+                     .body = body.dump()},
+                    call.timeout,
+                    [this, &queue, tenant, key_name, field,
+                     on_done = std::move(on_done)](const Result<HttpResponse>& response) mutable {
+                      --queue.pending_count;
+                      if (--queue.pending_counts.at(tenant) == 0)
+                        queue.pending_counts.erase(tenant);
+                      Result<std::string> reply = read_reply(response, key_name, field);
+                      // A sealed node keeps its connections, while new ones reach its successor.
+                      if (absl::IsUnavailable(reply.status()))
+                        queue.client.close_idle_connections();
+                      on_done(std::move(reply));
+                    });
 }
 
 Result<std::string> VaultClient::read_reply(const Result<HttpResponse>& response,

@@ -23,6 +23,12 @@ struct VaultConfig {
 
 VaultConfig read_vault_config(ConfigReader& config, const std::string& table);
 
+struct KeyCall {
+  std::string zone;  // Selects the queue.
+  std::string tenant;
+  Duration timeout;
+};
+
 using WrapCallback = absl::AnyInvocable<void(Result<pb::WrappedKey>)>;
 using UnwrapCallback = absl::AnyInvocable<void(Result<DataKey>)>;
 
@@ -34,24 +40,30 @@ class VaultClient {
   VaultClient(EventLoop& loop, VaultConfig config, std::shared_ptr<TlsContext> tls);
 
   // The callbacks may run before the call returns.
-  void wrap_key(const std::string& tenant, const DataKey& key, Duration timeout,
-                WrapCallback on_done);
-  void unwrap_key(const std::string& tenant, const pb::WrappedKey& wrapped, Duration timeout,
-                  UnwrapCallback on_done);
+  void wrap_key(const KeyCall& call, const DataKey& key, WrapCallback on_done);
+  void unwrap_key(const KeyCall& call, const pb::WrappedKey& wrapped, UnwrapCallback on_done);
 
  private:
+  // Zones share no connection and no limit, because a sick one's callers repeat their calls.
+  struct ZoneQueue {
+    ZoneQueue(EventLoop& loop, HttpClientOptions options) : client(loop, std::move(options)) {}
+
+    HttpClient client;
+    std::size_t pending_count = 0;
+    std::map<std::string, std::size_t> pending_counts;  // By tenant.
+  };
+
   // `on_done` receives the reply's field `data.FIELD`.
-  void call_transit(const char* operation, const std::string& tenant, const nlohmann::json& body,
-                    const char* field, Duration timeout,
-                    absl::AnyInvocable<void(Result<std::string>)> on_done);
+  void call_transit(const char* operation, const KeyCall& call, const nlohmann::json& body,
+                    const char* field, absl::AnyInvocable<void(Result<std::string>)> on_done);
   [[nodiscard]] Result<std::string> read_reply(const Result<HttpResponse>& response,
                                                const std::string& key_name,
                                                const char* field) const;
 
+  EventLoop& loop_;
   VaultConfig config_;
-  HttpClient client_;
-  std::size_t pending_count_ = 0;
-  std::map<std::string, std::size_t> pending_counts_;  // By tenant.
+  HttpClientOptions client_options_;
+  std::map<std::string, ZoneQueue> queues_;
 };
 
 }  // namespace bulkhead

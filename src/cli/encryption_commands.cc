@@ -101,8 +101,9 @@ Result<BlockCipher> open_export_cipher(const Arguments& arguments, EventLoop& lo
   BULKHEAD_ASSIGN_OR_RETURN(key, wait_for_value<Result<DataKey>>(loop, [&](auto on_done) {
                               // The key file answers before the call returns.
                               loop.post([&, on_done] {
-                                service.unwrap_key(config.tenant(), config.wrapped_key(),
-                                                   kExportKeyTimeout, on_done);
+                                service.unwrap_key(
+                                    {.tenant = config.tenant(), .timeout = kExportKeyTimeout},
+                                    config.wrapped_key(), on_done);
                               });
                             }));
   return BlockCipher(key);

@@ -12,6 +12,7 @@
 #include "cli/volume_resolver.h"
 #include "cli/volume_view.h"
 #include "common/units.h"
+#include "common/volume_id.h"
 #include "protocol/credit_limits.h"
 
 namespace bulkhead {
@@ -209,14 +210,21 @@ Status release_awaited(const CliSession& session) {
 
 Status prioritize_volume(const CliSession& session) {
   const bool is_prioritized = !session.arguments.has("--undo");
-  BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
+  // An id needs no lookup, so the priority of a deleted volume can be removed.
+  std::string id = session.arguments.get_text("NAME");
+  if (!parse_volume_id(id).ok() || session.arguments.has("--tenant") ||
+      session.arguments.has("--zone")) {
+    BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(session, UncertainName::kAccept));
+    id = format_field(volume, "id");
+  }
+  BULKHEAD_ASSIGN_OR_RETURN(parsed_id, parse_volume_id(id));
   BULKHEAD_ASSIGN_OR_RETURN(
-      status,
-      call_with_revision(
-          session,
-          {"PUT", get_volume_target(volume) + "/priority", {{"is_prioritized", is_prioritized}}},
-          make_zone_target(format_field(volume, "zone"), "/recovery?entry_limit=0"),
-          "/settings_revision"));
+      status, call_with_revision(session,
+                                 {"PUT",
+                                  get_volume_target({{"id", id}}) + "/priority",
+                                  {{"is_prioritized", is_prioritized}}},
+                                 make_zone_target(parsed_id.zone, "/recovery?entry_limit=0"),
+                                 "/settings_revision"));
   return print_result(session.arguments, status,
                       is_prioritized ? "The volume is recovered before all others."
                                      : "The volume has its normal priority.");

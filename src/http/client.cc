@@ -61,6 +61,8 @@ class HttpClient::Pool : public std::enable_shared_from_this<Pool> {
     idle_connections_.clear();
   }
 
+  void close_idle_connections() { idle_connections_.clear(); }
+
  private:
   struct PooledConnection {
     explicit PooledConnection(Runtime& runtime) : idle_timer(runtime) {}
@@ -182,6 +184,8 @@ HttpClient::RequestId HttpClient::send(HttpRequest request, Duration timeout,
 }
 
 void HttpClient::cancel(RequestId id) { pool_->remove_call(id); }
+
+void HttpClient::close_idle_connections() { pool_->close_idle_connections(); }
 
 Result<HttpResponse> send_and_wait(EventLoop& loop, HttpClient& client, HttpRequest request,
                                    Duration timeout) {

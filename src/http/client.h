@@ -37,6 +37,7 @@ class HttpClient {
   RequestId send(HttpRequest request, Duration timeout, Completion completion);
   // Drops the request without a callback. Does nothing if it has completed.
   void cancel(RequestId id);
+  void close_idle_connections();
 
  private:
   class Pool;

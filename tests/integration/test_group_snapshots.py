@@ -4,6 +4,7 @@ import itertools
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from unittest.mock import ANY
 
 import pytest
 
@@ -108,7 +109,8 @@ def test_calls_are_idempotent_and_confined_to_their_tenant(
     create = ("POST", GROUPS, {"name": "s", "volumes": ["one", ids[1]]}, {"Idempotency-Key": "k"})
     group = owner.call(*create)
     path = "/v1/snapshot-groups/" + group["id"]
-    assert owner.call(*create) == owner.call("GET", path) == operator.call("GET", path) == group
+    assert owner.call(*create) == group
+    assert owner.call("GET", path) == operator.call("GET", path) == group | {"revision": ANY}
     assert owner.call("GET", GROUPS)["groups"] == [group]
     assert stranger.call("GET", GROUPS)["groups"] == []
     for method, suffix in [("GET", ""), ("DELETE", ""), ("POST", "/revert")]:

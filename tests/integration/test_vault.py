@@ -1,5 +1,6 @@
 """Encrypted volumes under Vault's transit engine."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -107,6 +108,54 @@ def test_hung_vault_delays_only_calls_that_need_a_key(start_cluster, vault, tmp_
     vault.set_paused(False)
     assert read_volume(cluster, "restored") == IMAGE
     assert cli.run("volume", "explain", "idle")["key_service_error"] is None
+
+
+def test_waiting_key_calls_of_one_zone_delay_no_other_zone(start_cluster, vault):
+    cluster = start_cluster(zones=2, servers_per_zone=2, set=vault.list_settings())
+    api, identity = Api.load(cluster.config_path), make_attach_body(cluster)
+    tenants = {zone: api.create_tenant(f"tenant-{zone}") for zone in "ab"}
+    for zone, tenant in tenants.items():
+        tenant.call("POST", f"/v1/zones/{zone}/volumes",
+                    {"name": "db", "size_bytes": SIZE, "encrypt": True})
+    waiting_calls, release, handle_call = [], threading.Event(), vault.mock.handle_call
+
+    def hold_calls_of_zone_a(method, path, body):
+        if "tenant-a" in path[1]:
+            waiting_calls.append(path)
+            release.wait()
+        return handle_call(method, path, body)
+
+    vault.mock.handle_call = hold_calls_of_zone_a
+    with ThreadPoolExecutor(WAITING_CALL_COUNT) as pool:
+        attaches = [pool.submit(tenants["a"].send, "POST", "/v1/zones/a/volumes/db/attach",
+                                identity, {"Bulkhead-Timeout-Ms": "10000"})
+                    for _ in range(WAITING_CALL_COUNT)]
+        try:
+            wait_until(lambda: len(waiting_calls) >= 16, "zone a's connections are busy")
+            tenants["b"].call("POST", "/v1/zones/b/volumes/db/attach", identity)
+            assert not all(attach.done() for attach in attaches)
+        finally:
+            release.set()
+
+
+def test_api_leaves_the_connections_of_a_sealed_node(start_cluster, vault):
+    cluster = start_cluster(servers_per_zone=2, set=vault.list_settings())
+    api, identity = Api.load(cluster.config_path), make_attach_body(cluster)
+    # The mock has one thread for each connection.
+    threads, handle_call = set(), vault.mock.handle_call
+
+    def record_thread(*arguments):
+        threads.add(threading.current_thread())
+        return handle_call(*arguments)
+
+    vault.mock.handle_call = record_thread
+    cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", SIZE, "--encrypt")
+    vault.mock.handle_call = lambda *arguments: (
+        (503, {"errors": ["Vault is sealed"]}) if threading.current_thread() in threads
+        else handle_call(*arguments))
+    attach = ("POST", "/v1/zones/a/volumes/db/attach", identity)
+    assert "sealed" in api.send(*attach).body["error"]["cause"]
+    api.call(*attach)
 
 
 def test_volumes_move_from_the_key_file_to_vault(cluster, vault):

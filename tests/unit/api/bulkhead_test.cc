@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include <deque>
+
 namespace bulkhead {
 namespace {
 
@@ -83,6 +85,39 @@ TEST_F(BulkheadTest, ShortDeadlinesDoNotOpenTheCircuit) {
   for (CallId id = 1; id <= 100; ++id) {
     EXPECT_THAT(submit_call(id), is_only(id, Admission::kStart));
     time_out_call(id, 1ms);
+  }
+}
+
+TEST_F(BulkheadTest, FailuresOfOneTenantOpenTheCircuitForNoOther) {
+  for (CallId id = 1; id <= 2; ++id) {
+    submit_call(id, "noisy");
+    time_out_call(id, 5s);
+  }
+  EXPECT_THAT(submit_call(3, "noisy"), is_only(3, Admission::kCircuitOpen));
+  EXPECT_THAT(submit_call(4, "quiet"), is_only(4, Admission::kStart));
+  time_out_call(4, 5s);
+  EXPECT_THAT(submit_call(5, "third"), is_only(5, Admission::kCircuitOpen));
+}
+
+TEST_F(BulkheadTest, SlowCallsOfOneTenantLeaveSlotsToTheOthers) {
+  bulkhead_ = Bulkhead({});
+  std::deque<CallId> started_ids;
+  const auto record_decisions = [&](const Bulkhead::Decisions& decisions) {
+    for (const Decision& decision : decisions) {
+      if (decision.is_started()) started_ids.push_back(decision.id);
+    }
+  };
+  CallId id = 0;
+  for (int round = 0; round < 20; ++round) {
+    for (int count = 0; count < 200; ++count) record_decisions(submit_call(++id, "noisy"));
+    now_ += 2s;
+    ASSERT_FALSE(started_ids.empty());
+    const CallId oldest_id = started_ids.front();
+    started_ids.pop_front();
+    record_decisions(answer_call(oldest_id));
+    const CallId quiet_id = ++id;
+    ASSERT_THAT(submit_call(quiet_id, "quiet"), is_only(quiet_id, Admission::kStart));
+    record_decisions(answer_call(quiet_id));
   }
 }
 
