@@ -18,7 +18,8 @@ def read_digests(uris):
 
 @pytest.mark.sanitize
 @pytest.mark.parametrize("archive_name", [
-    "format-2.tar.xz", "format-3.tar.xz", "format-3-snapshots.tar.xz", "format-4.tar.xz"])
+    "format-2.tar.xz", "format-3.tar.xz", "format-3-snapshots.tar.xz", "format-4.tar.xz",
+    "format-5.tar.xz"])
 def test_both_replicas_of_every_volume_have_their_data(start_cluster, tmp_path, archive_name):
     cluster = start_cluster(**CLUSTER_OPTIONS)
     cluster.stop()
