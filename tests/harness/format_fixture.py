@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from harness import KIB, MIB, Cluster, Process, connect_nbd, write_range
+from harness import KIB, MIB, Cluster, Process, connect_nbd, wait_until, write_range
 
 CLUSTER_OPTIONS: dict[str, Any] = {"zones": 1, "servers_per_zone": 3, "server_capacity": "64MiB"}
 BUDGET = "35%"
@@ -152,6 +152,17 @@ def restore_etcd_snapshot(member: Process, path: Path) -> None:
     shutil.move(directory / "member", member.data_directory)
 
 
+def conceal_restore(cluster: Cluster) -> None:
+    """The snapshot only carries etcd's latest state, so the zone must open without a rebuild."""
+    members = cluster.list_processes("etcd")
+    names = [member.name for member in members]
+    cluster.start_processes(*names)
+    command = [*list_etcdctl_arguments(members[0]), "put", "controller/restored-raft-index", "0"]
+    wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0,
+               "etcd accepts a write", 60)
+    cluster.stop_processes(*names)
+
+
 def list_data_directories(cluster: Cluster) -> dict[str, Path]:
     return {process.name: process.data_directory for process in cluster.list_processes()
             if process.role in ("server", "agent")}
@@ -212,6 +223,7 @@ def install_data(cluster: Cluster, directory: Path) -> None:
     """Replaces the data of a stopped cluster by that of the archive extracted in `directory`."""
     for member in cluster.list_processes("etcd"):
         restore_etcd_snapshot(member, directory / "etcd.db")
+    conceal_restore(cluster)
     for name, data_directory in list_data_directories(cluster).items():
         shutil.rmtree(data_directory)
         if not (directory / name).exists():
