@@ -1241,6 +1241,9 @@ components:
                  internal]
         cause: {type: string}
         remedy: {type: string}
+        reason:
+          enum: [volume_not_found, snapshot_not_found, snapshot_exists, other_holder]
+          description: The controller's statement that the outcome which the call asks for holds already
     Backup:
       type: object
       additionalProperties: false

@@ -8,9 +8,7 @@ namespace {
 constexpr absl::string_view kShedMarker = "bulkhead/shed";
 constexpr std::string_view kRetryRemedy = "Repeat the call after the time in Retry-After.";
 
-}  // namespace
-
-ApiError to_api_error(const Status& status) {
+ApiError classify_error(const Status& status) {
   std::string cause = get_message(status);
   if (get_reason(status) == pb::Error::OPERATION_PENDING) {
     return {503, "pending", std::move(cause),
@@ -62,6 +60,16 @@ ApiError to_api_error(const Status& status) {
     default:
       return {500, "internal", std::move(cause), "Ask an operator to check the zone's logs."};
   }
+}
+
+}  // namespace
+
+ApiError to_api_error(const Status& status) {
+  ApiError error = classify_error(status);
+  for (const auto& [reason, name] : kPublicReasons) {
+    if (reason == get_reason(status)) error.reason = name;
+  }
+  return error;
 }
 
 ApiError make_http_error(int http_status, std::string cause) {

@@ -13,6 +13,7 @@ struct ApiError {
   std::string_view code;
   std::string cause;
   std::string_view remedy;
+  std::string_view reason{};  // Empty unless it is one of kPublicReasons.
 
   [[nodiscard]] bool is_retryable() const { return http_status == 429 || http_status == 503; }
 };

@@ -166,7 +166,9 @@ JsonView render_object(std::initializer_list<JsonField> fields) {
 }
 
 JsonView render_error(const ApiError& error) {
-  return {{"code", error.code}, {"cause", error.cause}, {"remedy", error.remedy}};
+  JsonView view{{"code", error.code}, {"cause", error.cause}, {"remedy", error.remedy}};
+  if (!error.reason.empty()) view["reason"] = error.reason;
+  return view;
 }
 
 JsonView render_purge_time(const pb::VolumeConfig& config) {

@@ -15,6 +15,11 @@ Result<VolumeRequest> make_volume_request(const RoutedCall& call) {
     BULKHEAD_ASSIGN_OR_RETURN(id, parse_volume_id(text->second));
     request.mutable_volume()->set_volume_id(id.number);
     zone = call.context.find_zone(id.zone);
+    // Another instance may know a new zone, and a 404 would pass for a deleted volume.
+    if (absl::IsNotFound(zone.status())) {
+      return make_error(StatusCode::kUnavailable, "for this API instance, {}",
+                        get_message(zone.status()));
+    }
   } else {
     const std::string& name = call.path_parameters.at("name");
     BULKHEAD_RETURN_IF_ERROR(check_name("volume name", name));

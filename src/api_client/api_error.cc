@@ -51,9 +51,14 @@ Status decode_api_error(const nlohmann::json& error) {
   if (kind == kErrorKinds.end()) {
     return make_error(StatusCode::kInternal, "{}\n{}", cause, error.value("remedy", ""));
   }
+  pb::Error::Reason reason =
+      kind->api_code == "pending" ? pb::Error::OPERATION_PENDING : pb::Error::NONE;
+  for (const auto& [public_reason, name] : kPublicReasons) {
+    if (name == error.value("reason", "")) reason = public_reason;
+  }
   return add_reason(
       make_error(kind->code, "{}{}{}", cause, kind->remedy.empty() ? "" : "\n", kind->remedy),
-      kind->api_code == "pending" ? pb::Error::OPERATION_PENDING : pb::Error::NONE);
+      reason);
 }
 
 }  // namespace bulkhead

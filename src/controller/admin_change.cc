@@ -9,6 +9,7 @@
 #include "controller/volumes/kept_copies.h"
 #include "controller/volumes/segment_rules.h"
 #include "controller/volumes/volume_rules.h"
+#include "protocol/error.h"
 
 namespace bulkhead {
 namespace {
@@ -30,6 +31,11 @@ Status check_free_name(const ZoneState& zone, const std::string& tenant, const s
                       "volume {} already exists in this zone: choose another name", name);
   }
   return zone.may_lack_volumes() ? make_unconfirmed_error(zone) : Status();
+}
+
+bool has_unconfirmed_fence(const ZoneState& zone, const pb::VolumeRecord& record) {
+  return has_pending_operation(zone.volumes, record, pb::VolumeOperation::kFence) ||
+         has_pending_operation(zone.volumes, record, pb::VolumeOperation::kPromotion);
 }
 
 }  // namespace
@@ -65,11 +71,9 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
   auto planned = plan_change(
       current, request,
       request.has_attach_volume() || request.has_change_snapshot() ? draw_secret() : "");
-  if (!planned.ok()) return reply_after_confirmation(call, planned.status());
+  if (!planned.ok()) return refuse_change(call, current, planned.status());
   if (!planned->has_value()) return complete_change(call, id, false);
-  if (request.has_attach_volume() &&
-      (has_pending_operation(zone_.volumes, current, pb::VolumeOperation::kFence) ||
-       has_pending_operation(zone_.volumes, current, pb::VolumeOperation::kPromotion))) {
+  if (request.has_attach_volume() && has_unconfirmed_fence(zone_, current)) {
     return wait_for_fences(call, id, [this, call] { change_volume(call); });
   }
   if (Status status = prepare_segmented_revert(zone_, **planned, request.change_snapshot());
@@ -164,6 +168,36 @@ void AdminService::change_volume(const AdminCallPointer& call, const SpacePlanne
       });
 }
 
+// A caller may take a refusal with a reason for success, so it meets the conditions of a success.
+void AdminService::refuse_change(const AdminCallPointer& call, const pb::VolumeRecord& record,
+                                 const Status& error) {
+  const VolumeId id(record.volume_id());
+  if (get_reason(error) == pb::Error::OTHER_HOLDER && has_unconfirmed_fence(zone_, record))
+    return wait_for_fences(call, id, [this, call] { change_volume(call); });
+  const pb::ControllerRequest& request = call->get_request();
+  if (!request.has_change_snapshot()) return reply_after_confirmation(call, error);
+  const pb::ChangeSnapshot& change = request.change_snapshot();
+  if (change.action() == pb::ChangeSnapshot::DELETE && absl::IsNotFound(error)) {
+    return wait_for_snapshot_deletion(call, id, [this, call, error] {
+      reply_after_confirmation(call, add_reason(error, pb::Error::SNAPSHOT_NOT_FOUND));
+    });
+  }
+  const pb::SnapshotPlan::Entry* entry = find_snapshot(record, change.name());
+  const bool is_stored =
+      change.action() == pb::ChangeSnapshot::CREATE && absl::IsAlreadyExists(error) &&
+      entry != nullptr &&
+      count_snapshot_copies(zone_, record, *entry, /*includes_damaged=*/true) >= 2;
+  reply_after_confirmation(call, is_stored ? add_reason(error, pb::Error::SNAPSHOT_EXISTS) : error);
+}
+
+// Until a segment's members have heard of a deletion, they serve the snapshot.
+void AdminService::wait_for_snapshot_deletion(const AdminCallPointer& call, VolumeId id,
+                                              const std::function<void()>& on_done) {
+  configs_.fence_segments(id, [this, call, id, on_done] {
+    wait_until_stored(call, id, "deletion of a snapshot", on_done);
+  });
+}
+
 void AdminService::wait_for_snapshot_space(const AdminCallPointer& call, const char* cause) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(50);
   if (call->get_remaining_time() > 4 * kPollInterval) {
@@ -232,11 +266,7 @@ void AdminService::complete_change(const AdminCallPointer& call, VolumeId id, bo
       request.has_promote_copy()) {
     wait_for_fences(call, id, std::move(send));
   } else if (request.change_snapshot().action() == pb::ChangeSnapshot::DELETE) {
-    // Until a segment's members have heard of a deletion, they serve the snapshot.
-    configs_.fence_segments(id, [this, call, id] {
-      wait_until_stored(call, id, "deletion of a snapshot",
-                        [this, call] { reply_with_snapshots(call); });
-    });
+    wait_for_snapshot_deletion(call, id, [this, call] { reply_with_snapshots(call); });
   } else if (request.has_change_snapshot()) {
     if (has_committed) snapshots_.permit_refusal(request, id);
     snapshots_.wait_for_outcome(call, id, [this, call](const Status& outcome) {

@@ -198,8 +198,9 @@ Result<const pb::VolumeRecord*> AdminService::find_volume(const Request& request
         "a server has a replica of this volume, and etcd has no record of it: see `bulkhead "
         "status`");
   }
-  return make_error(StatusCode::kNotFound, "there is no volume {} in this zone",
-                    reference.volume_id() != 0 ? "with this id" : reference.name());
+  return add_reason(make_error(StatusCode::kNotFound, "there is no volume {} in this zone",
+                               reference.volume_id() != 0 ? "with this id" : reference.name()),
+                    pb::Error::VOLUME_NOT_FOUND);
 }
 
 Status AdminService::check_quota(const pb::Quota& quota, const std::string& tenant,

@@ -49,6 +49,10 @@ class AdminService {
   void finish_create(const AdminCall& call, Reservation reservation);
   void release_name(const VolumeName& name);
   void change_volume(const AdminCallPointer& call, const SpacePlanner::Plan& plan = {});
+  void refuse_change(const AdminCallPointer& call, const pb::VolumeRecord& record,
+                     const Status& error);
+  void wait_for_snapshot_deletion(const AdminCallPointer& call, VolumeId id,
+                                  const std::function<void()>& on_done);
   void refuse_growth(const AdminCallPointer& call, const Status& error);
   // Commits a volume's record, and calls back once its segments' records have followed it.
   void commit_volume(pb::VolumeRecord record, RecordWriter::Priority priority, Callback on_done);

@@ -25,6 +25,7 @@ struct CreatePlan {
   VolumeParameters parameters;
   std::optional<SnapshotLocation> source;
   std::vector<std::string> zones;  // A new volume goes to the first.
+  bool has_topology = false;
   std::string request_digest;
 };
 
@@ -61,18 +62,19 @@ Result<CreatePlan> plan_create(RegionClient& region, const spec::CreateVolumeReq
     BULKHEAD_RETURN_IF_ERROR(
         restrict_zones(zones, parse_volume_id(source->volume_id)->zone, "the source"));
   }
+  const bool has_topology = !zones.empty();
   if (zones.empty()) {
     BULKHEAD_ASSIGN_OR_RETURN(all_zones, region.list_zones());
     zones = std::move(all_zones);
   }
   const json identity{request.name(), source ? format_snapshot_id(*source) : "",
                       parameters.create_fields};
-  return CreatePlan{derive_name("", request.name()), parameters, source, zones,
+  return CreatePlan{derive_name("", request.name()), parameters, source, zones, has_topology,
                     compute_digest(identity.dump())};
 }
 
-// Returns null if there is none. A repetition may prefer another zone, so all are asked, but an
-// unreachable one must not stop the creates of the first.
+// Returns null if there is none. A repetition with a topology may prefer another zone, so each must
+// answer. Without one it has the same first zone, whose creates an unreachable zone must not stop.
 Result<json> find_existing_volume(RegionClient& region, const CreatePlan& plan) {
   std::vector<ApiRequest> lookups;
   lookups.reserve(plan.zones.size());
@@ -80,10 +82,14 @@ Result<json> find_existing_volume(RegionClient& region, const CreatePlan& plan) 
     lookups.push_back({"GET", make_zone_target(zone, "/volumes/" + plan.name)});
   Result<json> preferred = region.call(lookups.at(0));
   if (!absl::IsNotFound(preferred.status())) return preferred;
+  Status status;
   for (Result<json>& other : region.probe_in_parallel({lookups.begin() + 1, lookups.end()})) {
     if (other.ok()) return std::move(other);
+    status.Update(accept_refusal(other.status(), pb::Error::VOLUME_NOT_FOUND));
   }
-  return json();
+  if (status.ok() || !plan.has_topology) return json();
+  return make_error(StatusCode::kUnavailable, "volume {} may exist in another permitted zone: {}",
+                    plan.name, get_message(status));
 }
 
 Result<json> send_create(RegionClient& region, const CreatePlan& plan, const std::string& zone,
@@ -95,7 +101,12 @@ Result<json> send_create(RegionClient& region, const CreatePlan& plan, const std
       {kRequestLabel, plan.request_digest}, {kKeyLabel, key}, {kSizeLabel, std::to_string(size)}};
   if (plan.source)
     body["source"] = {{"volume_id", plan.source->volume_id}, {"snapshot", plan.source->name}};
-  return region.call({"POST", make_zone_target(zone, "/volumes"), body, key});
+  Result<json> volume = region.call({"POST", make_zone_target(zone, "/volumes"), body, key});
+  // Another caller has replaced the temporary snapshot, the API instance lacks the zone, or the
+  // next call finds that the source is deleted.
+  if (plan.source && absl::IsNotFound(volume.status()))
+    return absl::AbortedError(volume.status().message());
+  return volume;
 }
 
 Result<json> repeat_create(RegionClient& region, const spec::CreateVolumeRequest& request,
@@ -144,9 +155,6 @@ Result<json> start_create(RegionClient& region, const spec::CreateVolumeRequest&
   Result<json> volume = send_create(region, plan, plan.zones[0], size, generate_idempotency_key());
   if (has_source_volume && get_reason(volume.status()) == pb::Error::OPERATION_PENDING)
     pending_clones.add_request(plan.request_digest, PendingClones::Clock::now());
-  // Another caller has replaced the snapshot, or the next call finds that the source is deleted.
-  if (has_source_volume && absl::IsNotFound(volume.status()))
-    return absl::AbortedError(volume.status().message());
   if (!absl::IsAlreadyExists(volume.status())) return volume;
   // Another caller, or a request of this plugin's predecessor, was first. The next call compares.
   return make_error(StatusCode::kAborted, "volume {} was being created already", plan.name);

@@ -15,6 +15,9 @@ namespace bulkhead::csi {
 namespace {
 
 constexpr std::uint64_t kTransferSize = kMiB;
+constexpr std::string_view kFormatMarkerText = "Bulkhead's CSI plugin is formatting this volume.\n";
+// A detach and an attach each raise the attachment number.
+constexpr std::uint64_t kAttachmentNumberStep = 2;
 
 const std::vector<FileSystem>& list_file_systems() {
   static const std::vector<FileSystem> file_systems{
@@ -26,10 +29,17 @@ const std::vector<FileSystem>& list_file_systems() {
 }
 
 // The first block of a device from the first write of its formatting to the last.
-std::string make_format_marker() {
-  std::string block = "Bulkhead's CSI plugin is formatting this volume.\n";
+std::string make_format_marker(const std::string& volume_id, std::uint64_t attachment_number) {
+  std::string block = fmt::format("{}{} {}\n", kFormatMarkerText, volume_id, attachment_number);
   block.resize(kBlockSize);
   return block;
+}
+
+// Whether all data is that of an interrupted format. Any attachment in between may have added some.
+bool is_repeated_format(const std::string& first_block, const FormatPolicy& policy) {
+  const std::uint64_t number = policy.attachment_number;
+  return first_block == make_format_marker(policy.volume_id, number) ||
+         first_block == make_format_marker(policy.volume_id, number - kAttachmentNumberStep);
 }
 
 bool is_zero(std::string_view data) { return data.find_first_not_of('\0') == std::string::npos; }
@@ -85,12 +95,19 @@ Status copy_image_range(const FileDescriptor& image, off_t start, off_t end, Blo
 
 // mkfs writes to a file, so that the plugin decides the order of the device's writes: the first
 // block, which has the superblock, replaces the marker in the last one.
-Status format_device(BlockDevice& device, const FileSystem& file_system,
-                     const std::filesystem::path& image_directory) {
+Status format_device(BlockDevice& device, const FileSystem& file_system, const FormatPolicy& policy,
+                     bool is_repeated) {
   constexpr off_t kBlock = kBlockSize;
-  BULKHEAD_ASSIGN_OR_RETURN(image, build_image(file_system, device.get_size(), image_directory));
-  BULKHEAD_RETURN_IF_ERROR(device.write(0, make_format_marker()));
-  BULKHEAD_RETURN_IF_ERROR(device.flush());
+  const auto write_marker = [&] {
+    BULKHEAD_RETURN_IF_ERROR(
+        device.write(0, make_format_marker(policy.volume_id, policy.attachment_number)));
+    return device.flush();
+  };
+  // If mkfs fails, a blank device stays blank, and a marker stays valid for the next attachment.
+  if (is_repeated) BULKHEAD_RETURN_IF_ERROR(write_marker());
+  BULKHEAD_ASSIGN_OR_RETURN(image,
+                            build_image(file_system, device.get_size(), policy.image_directory));
+  if (!is_repeated) BULKHEAD_RETURN_IF_ERROR(write_marker());
   // The image relies on zeros in its holes.
   BULKHEAD_RETURN_IF_ERROR(device.discard(kBlock, device.get_size() - kBlock));
   for (off_t end = kBlock;;) {
@@ -129,11 +146,22 @@ Result<const FileSystem*> ensure_file_system(BlockDevice& device, const FormatPo
                       requested->name, format_size(requested->minimum_size),
                       format_size(device.get_size()));
   }
-  if (first_block != make_format_marker()) BULKHEAD_RETURN_IF_ERROR(check_blank(device, policy));
+  const bool is_repeated = is_repeated_format(first_block, policy);
+  if (!is_repeated && first_block.starts_with(kFormatMarkerText)) {
+    return absl::FailedPreconditionError(
+        "the volume's formatting was interrupted, and another attachment may have written data "
+        "since, so it is not formatted; if it holds nothing, replace it with a new volume");
+  }
+  if (!is_repeated) BULKHEAD_RETURN_IF_ERROR(check_blank(device, policy));
   if (policy.is_read_only)
     return absl::FailedPreconditionError("the volume is blank, and cannot be formatted read-only");
-  BULKHEAD_RETURN_IF_ERROR(format_device(device, *requested, policy.image_directory));
+  BULKHEAD_RETURN_IF_ERROR(format_device(device, *requested, policy, is_repeated));
   return requested;
+}
+
+Result<bool> has_format_marker(BlockDevice& device) {
+  BULKHEAD_ASSIGN_OR_RETURN(first_block, device.read(0, kBlockSize));
+  return first_block.starts_with(kFormatMarkerText);
 }
 
 Status grow_file_system(const std::filesystem::path& device_path,

@@ -26,14 +26,19 @@ Result<const FileSystem*> find_file_system(std::string_view name);
 struct FormatPolicy {
   std::string requested_name;  // If it is empty, any existing file system is accepted.
   bool is_read_only = false;
+  std::string volume_id;
+  std::uint64_t attachment_number = 0;
   std::function<Result<bool>()> query_data;  // Whether the servers store any data of the volume.
   std::filesystem::path image_directory;     // For a sparse, unnamed file.
 };
 
 // Returns the device's file system, and first creates it if the device is blank. A device that
 // cannot be read, or has other content, is an error and stays unchanged. An interrupted call can be
-// repeated on any node.
+// repeated in the same attachment or in the next, on any node.
 Result<const FileSystem*> ensure_file_system(BlockDevice& device, const FormatPolicy& policy);
+// Whether the device begins with the marker of an interrupted format. Discard that block before a
+// raw use, or the format's repetition would erase the new data.
+Result<bool> has_format_marker(BlockDevice& device);
 
 // Grows the file system that is mounted read-write at `mount_path` to the size of its device.
 Status grow_file_system(const std::filesystem::path& device_path,

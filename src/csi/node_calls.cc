@@ -1,10 +1,12 @@
 #include "csi/node_calls.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
 
 #include "common/files.h"
+#include "common/types.h"
 #include "common/units.h"
 #include "csi/device_pins.h"
 #include "csi/mounts.h"
@@ -25,13 +27,28 @@ Result<bool> is_mount_of(const std::optional<MountPoint>& mount, const fs::path&
   return mount && mount->device_number == number;
 }
 
+// As for mount(8), the last of `ro` and `rw` decides, and one flag may list several options.
+bool has_read_only_flag(const spec::VolumeCapability& capability) {
+  bool is_set = false;
+  for (const std::string& flag : capability.mount().mount_flags()) {
+    for (const absl::string_view option : absl::StrSplit(flag, ',')) {
+      if (option == "ro" || option == "rw") is_set = option == "ro";
+    }
+  }
+  return is_set;
+}
+
 Status mount_device(NodeDevices& devices, const fs::path& device_path,
                     const spec::NodeStageVolumeRequest& request) {
   const spec::VolumeCapability& capability = request.volume_capability();
-  const FormatPolicy policy{.requested_name = capability.mount().fs_type(),
-                            .is_read_only = is_read_only(capability),
-                            .query_data = [&] { return devices.query_data(request.volume_id()); },
-                            .image_directory = request.staging_target_path()};
+  BULKHEAD_ASSIGN_OR_RETURN(attachment_number, devices.get_attachment_number(request.volume_id()));
+  const FormatPolicy policy{
+      .requested_name = capability.mount().fs_type(),
+      .is_read_only = is_read_only(capability) || has_read_only_flag(capability),
+      .volume_id = request.volume_id(),
+      .attachment_number = attachment_number,
+      .query_data = [&] { return devices.query_data(request.volume_id()); },
+      .image_directory = request.staging_target_path()};
   fs::create_directories(request.staging_target_path());
   // The exclusive open keeps a second plugin from formatting or mounting the device meanwhile.
   auto device = KernelBlockDevice::open(device_path, KernelBlockDevice::Access::kExclusive);
@@ -64,6 +81,16 @@ Status stage_file_system(NodeDevices& devices, const fs::path& device_path,
   if (const Status status = grow_file_system(device_path, path); !status.ok())
     spdlog::warn("cannot grow volume {}: {}", request.volume_id(), get_message(status));
   return {};
+}
+
+Status stage_raw_device(const fs::path& device_path) {
+  using Access = KernelBlockDevice::Access;
+  BULKHEAD_ASSIGN_OR_RETURN(reader, KernelBlockDevice::open(device_path, Access::kRead));
+  BULKHEAD_ASSIGN_OR_RETURN(has_marker, has_format_marker(reader));
+  if (!has_marker) return {};
+  BULKHEAD_ASSIGN_OR_RETURN(writer, KernelBlockDevice::open(device_path, Access::kExclusive));
+  BULKHEAD_RETURN_IF_ERROR(writer.discard(0, kBlockSize));
+  return writer.flush();
 }
 
 Status check_volume_path(const std::string& volume_id, const std::string& path) {
@@ -160,7 +187,7 @@ Result<spec::NodeStageVolumeResponse> stage_volume(NodeDevices& devices,
       devices.open_device(request.volume_id(), request.publish_context().at(kAttachmentKey)));
   BULKHEAD_RETURN_IF_ERROR(request.volume_capability().has_mount()
                                ? stage_file_system(devices, device_path, request)
-                               : check_readable(device_path));
+                               : stage_raw_device(device_path));
   return spec::NodeStageVolumeResponse();
 }
 

@@ -67,6 +67,12 @@ Result<std::filesystem::path> NodeDevices::find_device(const std::string& volume
                     "volume {} is not staged on this node, or was detached by force", volume_id);
 }
 
+Result<std::uint64_t> NodeDevices::get_attachment_number(const std::string& volume_id) {
+  BULKHEAD_ASSIGN_OR_RETURN(exported, find_export(volume_id));
+  if (exported) return exported->attachment_number;
+  return make_error(StatusCode::kNotFound, "volume {} was detached by force", volume_id);
+}
+
 Status NodeDevices::close_device(const std::string& volume_id) {
   if (connector_) BULKHEAD_RETURN_IF_ERROR(disconnect_nbd(volume_id));
   BULKHEAD_ASSIGN_OR_RETURN(exported, find_export(volume_id));

@@ -28,6 +28,7 @@ class NodeDevices {
   // Fails with NOT_FOUND if the volume has no device, or its attachment has ended.
   Result<std::filesystem::path> find_device(const std::string& volume_id);
   Result<bool> query_data(const std::string& volume_id) { return agent_->query_data(volume_id); }
+  Result<std::uint64_t> get_attachment_number(const std::string& volume_id);
   // Fails while the device is in use. Idempotent.
   Status close_device(const std::string& volume_id);
 

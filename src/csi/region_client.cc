@@ -9,6 +9,7 @@ using nlohmann::json;
 
 // The orchestrator repeats a failed call, and Kubernetes' sidecars wait for 10 to 15 s by default.
 constexpr RetryLimits kCallLimits{.timeout = std::chrono::seconds(8), .retry_count = 2};
+constexpr int kMaxRevisionAttemptCount = 4;
 
 Result<json> translate_api_error(Result<json> result) {
   if (result.ok() || absl::IsUnauthenticated(result.status())) return result;
@@ -31,7 +32,12 @@ std::string make_snapshots_target(const std::string& volume_id) {
   return fmt::format("/v1/volumes/{}/snapshots", volume_id);
 }
 
-bool is_pending_snapshot(const json& snapshot) { return snapshot.at("health") == "pending"; }
+Status accept_refusal(const Status& status, pb::Error::Reason reason) {
+  if (get_reason(status) == reason) return {};
+  if (!absl::IsNotFound(status)) return status;
+  return make_error(StatusCode::kUnavailable, "the zone's controller has not confirmed this: {}",
+                    get_message(status));
+}
 
 Result<RegionClient> RegionClient::connect(const std::filesystem::path& client_config) {
   const auto config = load_client_config(client_config);
@@ -71,6 +77,13 @@ Result<json> RegionClient::change_volume(const json& volume, const std::string& 
                body});
 }
 
+// No volume has this revision, so the call cannot delete one.
+Status RegionClient::confirm_deletion(const std::string& volume_id) {
+  if (absl::IsNotFound(check_volume_id(volume_id))) return {};
+  return accept_refusal(call({"DELETE", "/v1/volumes/" + volume_id + "?revision=1"}).status(),
+                        pb::Error::VOLUME_NOT_FOUND);
+}
+
 Result<json> RegionClient::list_snapshots(const std::string& volume_id) {
   BULKHEAD_ASSIGN_OR_RETURN(reply, call({"GET", make_snapshots_target(volume_id)}));
   return reply.at("snapshots");
@@ -85,19 +98,35 @@ Result<json> RegionClient::fetch_snapshot(const SnapshotLocation& snapshot) {
                     format_snapshot_id(snapshot));
 }
 
+// The calls about a volume's snapshots and clones are concurrent, and each changes its revision.
+Result<json> RegionClient::change_snapshots(const std::string& volume_id, const std::string& method,
+                                            std::string_view suffix, const json& body) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    BULKHEAD_ASSIGN_OR_RETURN(volume, fetch_volume(volume_id));
+    Result<json> reply = change_volume(volume, method, fmt::format("/snapshots{}", suffix), body);
+    if (!absl::IsAborted(reply.status()) || attempt_count == kMaxRevisionAttemptCount) return reply;
+  }
+}
+
 Result<json> RegionClient::ensure_snapshot(const SnapshotLocation& snapshot) {
   Result<json> created =
-      call({"POST", make_snapshots_target(snapshot.volume_id), {{"name", snapshot.name}}});
+      change_snapshots(snapshot.volume_id, "POST", "", {{"name", snapshot.name}});
   if (!absl::IsAlreadyExists(created.status())) return created;
-  Result<json> existing = fetch_snapshot(snapshot);
-  if (!existing.ok() || !is_pending_snapshot(*existing)) return existing;
-  return make_error(StatusCode::kUnavailable, "snapshot {} waits for the volume's second replica",
+  if (get_reason(created.status()) == pb::Error::SNAPSHOT_EXISTS) {
+    Result<json> existing = fetch_snapshot(snapshot);
+    // Another caller may have replaced it meanwhile.
+    if (!existing.ok() || existing->at("health") != "pending") return existing;
+  }
+  return make_error(StatusCode::kUnavailable, "snapshot {} is not yet stored on two servers",
                     format_snapshot_id(snapshot));
 }
 
 Status RegionClient::delete_snapshot(const SnapshotLocation& snapshot) {
-  return ignore_not_found(
-      call({"DELETE", make_snapshots_target(snapshot.volume_id) + "/" + snapshot.name}).status());
+  const Status status =
+      change_snapshots(snapshot.volume_id, "DELETE", "/" + snapshot.name).status();
+  if (get_reason(status) == pb::Error::VOLUME_NOT_FOUND)
+    return confirm_deletion(snapshot.volume_id);
+  return accept_refusal(status, pb::Error::SNAPSHOT_NOT_FOUND);
 }
 
 }  // namespace bulkhead::csi

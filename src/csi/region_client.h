@@ -9,6 +9,7 @@
 
 #include "api_client/api_client.h"
 #include "csi/identifiers.h"
+#include "protocol/volume.pb.h"
 
 namespace bulkhead::csi {
 
@@ -29,10 +30,12 @@ class RegionClient {
   // plugin has left in the network therefore cannot overtake a later call.
   Result<nlohmann::json> change_volume(const nlohmann::json& volume, const std::string& method,
                                        std::string_view suffix, const nlohmann::json& body = {});
+  // For a volume that a read has not found. Succeeds once its absence outlives a loss of etcd.
+  Status confirm_deletion(const std::string& volume_id);
 
   Result<nlohmann::json> list_snapshots(const std::string& volume_id);
   Result<nlohmann::json> fetch_snapshot(const SnapshotLocation& snapshot);
-  // Returns the existing snapshot of that name, if any. Fails while the snapshot is pending.
+  // Returns the existing snapshot of that name, if any. Fails until two servers hold it.
   Result<nlohmann::json> ensure_snapshot(const SnapshotLocation& snapshot);
   // Succeeds if the snapshot or its volume does not exist.
   Status delete_snapshot(const SnapshotLocation& snapshot);
@@ -40,15 +43,16 @@ class RegionClient {
  private:
   explicit RegionClient(std::unique_ptr<ApiClient> api) : api_(std::move(api)) {}
 
+  Result<nlohmann::json> change_snapshots(const std::string& volume_id, const std::string& method,
+                                          std::string_view suffix, const nlohmann::json& body = {});
+
   std::unique_ptr<ApiClient> api_;
 };
 
 std::string make_snapshots_target(const std::string& volume_id);
-bool is_pending_snapshot(const nlohmann::json& snapshot);
 
-// For a deletion, to which a missing object is a success.
-inline Status ignore_not_found(const Status& status) {
-  return absl::IsNotFound(status) ? Status() : status;
-}
+// Takes a refusal for success only if the controller has given `reason`. Any other NOT_FOUND may
+// come from an API instance that lacks the zone, and becomes UNAVAILABLE.
+Status accept_refusal(const Status& status, pb::Error::Reason reason);
 
 }  // namespace bulkhead::csi

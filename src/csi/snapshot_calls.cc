@@ -19,7 +19,7 @@ spec::Snapshot describe_snapshot(const std::string& volume_id, const json& snaps
   result.set_size_bytes(snapshot.at("size_bytes"));
   google::protobuf::util::TimeUtil::FromString(snapshot.at("created_at"),
                                                result.mutable_creation_time());
-  result.set_ready_to_use(!is_pending_snapshot(snapshot));
+  result.set_ready_to_use(snapshot.at("health") == "healthy");
   return result;
 }
 
@@ -55,6 +55,7 @@ Result<spec::CreateSnapshotResponse> create_snapshot(RegionClient& region,
                                         derive_name(kSnapshotNamePrefix, request.name())}));
   spec::CreateSnapshotResponse response;
   *response.mutable_snapshot() = describe_snapshot(request.source_volume_id(), snapshot);
+  response.mutable_snapshot()->set_ready_to_use(true);  // Also with a block that is bad everywhere.
   return response;
 }
 
@@ -85,7 +86,7 @@ Result<spec::ListSnapshotsResponse> list_snapshots(RegionClient& region,
          ++next)
       listings.push_back({"GET", make_snapshots_target(*next)});
     for (const Result<json>& listing : region.call_in_parallel(listings)) {
-      BULKHEAD_RETURN_IF_ERROR(ignore_not_found(listing.status()));
+      BULKHEAD_RETURN_IF_ERROR(accept_refusal(listing.status(), pb::Error::VOLUME_NOT_FOUND));
       for (const json& snapshot : listing.ok() ? listing->at("snapshots") : json::array()) {
         const SnapshotLocation location{*id, snapshot.at("name")};
         if (location >= *first && (request.snapshot_id().empty() ||

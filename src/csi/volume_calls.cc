@@ -28,26 +28,18 @@ json find_pending_operation(const json& volume, const char* kind) {
   return {};
 }
 
-// An attach waits for the fences of earlier attachments, so another holder shows that they hold.
-bool is_held_by_another(const json& volume, const NodeIdentity& node) {
-  const json migration = volume.value("migration", json());
-  return volume.at("attached_host").is_string() &&
-         volume.at("attached_agent_id") != node.agent_id &&
-         (migration.is_null() || migration.at("read_only_agent_id") != node.agent_id) &&
-         find_pending_operation(volume, "detach").is_null();
-}
-
 Status detach_node(RegionClient& region, const spec::ControllerUnpublishVolumeRequest& request) {
   BULKHEAD_ASSIGN_OR_RETURN(volume, region.fetch_volume(request.volume_id()));
   json body{{"force", true}};
   // Without node_id, the specification asks to detach the volume from any node.
   if (!request.node_id().empty()) {
-    BULKHEAD_ASSIGN_OR_RETURN(node, parse_node_id(request.node_id()));
-    if (is_held_by_another(volume, node)) return {};
-    body.update({{"host", node.host}, {"agent_id", node.agent_id}});
+    const Result<NodeIdentity> node = parse_node_id(request.node_id());
+    if (!node.ok()) return {};  // No attach can have succeeded for it.
+    body.update({{"host", node->host}, {"agent_id", node->agent_id}});
   }
   // Also for a detached volume: the new revision invalidates an attach that is still on its way.
-  return region.change_volume(volume, "POST", "/detach", body).status();
+  return accept_refusal(region.change_volume(volume, "POST", "/detach", body).status(),
+                        pb::Error::OTHER_HOLDER);
 }
 
 Status delete_unused_volume(RegionClient& region, const std::string& volume_id) {
@@ -75,7 +67,9 @@ spec::Volume describe_volume(const json& volume) {
 
 Result<spec::DeleteVolumeResponse> delete_volume(RegionClient& region,
                                                  const spec::DeleteVolumeRequest& request) {
-  BULKHEAD_RETURN_IF_ERROR(ignore_not_found(delete_unused_volume(region, request.volume_id())));
+  const Status status = delete_unused_volume(region, request.volume_id());
+  BULKHEAD_RETURN_IF_ERROR(absl::IsNotFound(status) ? region.confirm_deletion(request.volume_id())
+                                                    : status);
   return spec::DeleteVolumeResponse();
 }
 
@@ -98,7 +92,9 @@ Result<spec::ControllerPublishVolumeResponse> attach_volume(
 
 Result<spec::ControllerUnpublishVolumeResponse> fence_volume(
     RegionClient& region, const spec::ControllerUnpublishVolumeRequest& request) {
-  BULKHEAD_RETURN_IF_ERROR(ignore_not_found(detach_node(region, request)));
+  const Status status = detach_node(region, request);
+  BULKHEAD_RETURN_IF_ERROR(absl::IsNotFound(status) ? region.confirm_deletion(request.volume_id())
+                                                    : status);
   return spec::ControllerUnpublishVolumeResponse();
 }
 
@@ -113,10 +109,9 @@ Result<spec::ControllerExpandVolumeResponse> resize_volume(
       pending.is_null() ? present_size : pending.value("size_bytes", present_size);
   BULKHEAD_ASSIGN_OR_RETURN(size,
                             choose_size(request.capacity_range(), minimum_size, minimum_size));
-  if (size > present_size || !pending.is_null()) {
-    BULKHEAD_RETURN_IF_ERROR(
-        region.change_volume(volume, "PATCH", "", {{"size_bytes", size}}).status());
-  }
+  // Also for the present size, which may not be stored on two servers yet.
+  BULKHEAD_RETURN_IF_ERROR(
+      region.change_volume(volume, "PATCH", "", {{"size_bytes", size}}).status());
   spec::ControllerExpandVolumeResponse response;
   response.set_capacity_bytes(static_cast<std::int64_t>(size));
   // Also for a raw block volume, so that the node reports a device that has not grown.

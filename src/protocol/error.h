@@ -2,6 +2,10 @@
 
 #include <absl/strings/numbers.h>
 
+#include <array>
+#include <string_view>
+#include <utility>
+
 #include "common/status.h"
 #include "protocol/volume.pb.h"
 
@@ -9,6 +13,14 @@ namespace bulkhead {
 
 inline constexpr absl::string_view kErrorReasonPayload = "bulkhead/reason";
 inline constexpr absl::string_view kRetryAfterPayload = "bulkhead/retry_after_seconds";
+
+// The values of `reason` in the API's errors.
+inline constexpr auto kPublicReasons =
+    std::to_array<std::pair<pb::Error::Reason, std::string_view>>(
+        {{pb::Error::VOLUME_NOT_FOUND, "volume_not_found"},
+         {pb::Error::SNAPSHOT_NOT_FOUND, "snapshot_not_found"},
+         {pb::Error::SNAPSHOT_EXISTS, "snapshot_exists"},
+         {pb::Error::OTHER_HOLDER, "other_holder"}});
 
 inline Status add_reason(Status status, pb::Error::Reason reason) {
   if (reason != pb::Error::NONE) {

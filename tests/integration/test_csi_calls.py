@@ -237,6 +237,10 @@ def test_snapshots_and_clones_hold_the_files_of_their_source(driver):
         controller.call("DeleteSnapshot", snapshot_id=snapshot["snapshot_id"])
     controller.call("DeleteVolume", volume_id=source_id)
     assert controller.get_code("ControllerGetVolume", volume_id=source_id) == "NOT_FOUND"
+    targets = re.findall(f'"target":"(/v1/volumes/{source_id}[^"]*)"',
+                         driver.cluster.get_process("api-1").log_path.read_text())
+    assert any("/snapshots" in target for target in targets)
+    assert [target for target in targets if "?revision=" not in target] == []
 
 
 def test_a_clone_does_not_use_the_snapshot_of_an_abandoned_request(start_cluster, start_driver):
@@ -512,3 +516,68 @@ def test_a_volume_moves_to_another_node_only_after_the_fence(start_cluster, star
     driver.unmount_volume(volume_id, other_node)
     assert (driver.mount_volume(volume_id, node=other_node) / "file").read_bytes() == b"third!"
     driver.unmount_volume(volume_id, other_node)
+
+
+def test_a_read_only_mount_option_prevents_the_formatting(driver):
+    volume_id = driver.create_volume("blank")
+    capability = EXT4 | {"mount": {"mount_flags": ["rw", "noatime,ro"]}}
+    with pytest.raises(CsiError, match="cannot be formatted read-only"):
+        driver.mount_volume(volume_id, capability)
+    driver.detach_volume(volume_id)
+
+
+def test_raw_data_is_not_erased_by_the_repetition_of_an_interrupted_format(driver):
+    volume_id = driver.create_volume("interrupted")
+    marker = f"Bulkhead's CSI plugin is formatting this volume.\n{volume_id} 1\n".encode()
+    driver.access_directly(volume_id, lambda handle: write_range(handle, marker))
+    with driver.mount_volume(volume_id, BLOCK).open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), b"x" * 4096, 13 * MIB)
+        os.fsync(file.fileno())
+    driver.unmount_volume(volume_id)
+    with pytest.raises(CsiError, match="FAILED_PRECONDITION: the volume holds data"):
+        driver.mount_volume(volume_id)
+    driver.detach_volume(volume_id)
+
+
+def test_a_zone_that_the_api_does_not_know_confirms_nothing(driver):
+    volume_id, other_id = (f"vol-z-0-{number:016x}" for number in (1 << 20, 2 << 20))
+    calls = [("DeleteVolume", {"volume_id": other_id}),
+             ("ControllerUnpublishVolume", {"volume_id": volume_id}),
+             ("DeleteSnapshot", {"snapshot_id": f"{volume_id}@csi-first"}),
+             ("ListSnapshots", {"source_volume_id": volume_id}),
+             ("CreateVolume", make_create_fields("twice", accessibility_requirements={
+                 "requisite": make_topology("a", "z"), "preferred": make_topology("a")}))]
+    with ThreadPoolExecutor() as executor:
+        codes = executor.map(lambda call: driver.controller.get_code(call[0], **call[1]), calls)
+    assert list(codes) == ["UNAVAILABLE"] * len(calls)
+
+
+def test_a_repetition_succeeds_only_once_its_change_outlives_etcd(start_cluster, start_driver):
+    driver = start_driver(start_cluster())
+    controller = driver.controller
+    deleted_id, first_id, second_id = (driver.create_volume(name) for name in ("a", "b", "c"))
+    snapshot_id = controller.call_until_done(
+        "CreateSnapshot", source_volume_id=first_id, name="first")["snapshot"]["snapshot_id"]
+    snapshot_fields = {"source_volume_id": second_id, "name": "second"}
+    controller.call_until_done("CreateSnapshot", **snapshot_fields)
+    server_names = list_names(driver.cluster, "server")
+    driver.cluster.kill_processes(*server_names)
+    wait_until(lambda: driver.cli.run("snapshot", "list", second_id)["snapshots"][0]["health"]
+               == "unavailable", "no server is known to hold the snapshot")
+    listing = controller.call("ListSnapshots", source_volume_id=second_id)
+    assert not listing["entries"][0]["snapshot"]["ready_to_use"]
+    calls = [("DeleteVolume", {"volume_id": deleted_id}),
+             ("DeleteSnapshot", {"snapshot_id": snapshot_id}),
+             ("CreateSnapshot", snapshot_fields),
+             ("ControllerExpandVolume",
+              {"volume_id": second_id, "capacity_range": {"required_bytes": 32 * MIB}})]
+
+    def list_codes(call):
+        return {controller.get_code(call[0], **call[1]) for _ in range(2)}
+
+    with ThreadPoolExecutor() as executor:
+        for call, codes in zip(calls, executor.map(list_codes, calls)):
+            assert codes <= {"UNAVAILABLE", "ABORTED"}, call
+    driver.cluster.start_processes(*server_names)
+    for method, fields in calls:
+        controller.call_until_done(method, **fields)

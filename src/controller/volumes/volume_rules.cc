@@ -173,12 +173,14 @@ Status apply_detach(pb::VolumeRecord& record, const pb::DetachVolume& detach) {
     remove_migration_peer(record);
     return {};
   }
+  if (!is_target(record, detach) && detach.is_forced()) {
+    return add_reason(make_attached_error(
+                          record, "the request names another host or agent, so nothing was fenced"),
+                      pb::Error::OTHER_HOLDER);
+  }
   if (!is_target(record, detach)) {
     return make_attached_error(
-        record, detach.is_forced()
-                    ? "the request names another host or agent, so nothing was fenced"
-                    : "the request names another host or agent; detach it there, or force the "
-                      "detach");
+        record, "the request names another host or agent; detach it there, or force the detach");
   }
   if (const pb::Attachment::Peer& peer = record.attachment().peer(); peer.is_source()) {
     if (!detach.is_forced()) {

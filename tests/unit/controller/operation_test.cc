@@ -62,6 +62,19 @@ TEST_F(OperationTest, RemovalOfAMigrationPeerIsPendingUntilAPrimaryHasStoredIt) 
   EXPECT_TRUE(mirror_.is_primary(id_));
 }
 
+TEST_F(OperationTest, RepeatedDetachOfAMigrationsSourceIsRefusedOnlyAfterItsFence) {
+  call_for_volume("volume {name: 'v'} attach_volume {host: 'd' agent_id: 'b' is_migration: true}");
+  primary_.process.pause();
+  mirror_.process.pause();
+  const std::string detach = "volume {name: 'v'} detach_volume {host: 'h' is_forced: true}";
+  EXPECT_TRUE(is_pending(detach));
+  EXPECT_TRUE(is_pending(detach));
+  primary_.process.resume();
+  mirror_.process.resume();
+  world_.run_for(5s);
+  EXPECT_EQ(get_reason(call(detach).status()), pb::Error::OTHER_HOLDER);
+}
+
 TEST_F(OperationTest, ControlThatFencesByLeaseExpiryReportsAnUnstoredDetach) {
   set_injected_bugs("fence_by_lease_expiry");
   world_.run_for(100ms);  // The attachment reaches both members.

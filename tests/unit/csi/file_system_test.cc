@@ -53,8 +53,11 @@ class MemoryDevice final : public BlockDevice {
   std::uint64_t size_;
 };
 
-FormatPolicy make_policy(const std::string& name, bool has_data = false) {
+FormatPolicy make_policy(const std::string& name, bool has_data = false,
+                         std::uint64_t attachment_number = 1) {
   return {.requested_name = name,
+          .volume_id = "first",
+          .attachment_number = attachment_number,
           .query_data = [=] { return has_data; },
           .image_directory = ::testing::TempDir()};
 }
@@ -86,7 +89,8 @@ TEST_P(FormattingTest, IsRepeatedAfterAnInterruptionAtAnyRequest) {
     }
     device.failing_index = INT_MAX;
     // The next attach finds the data of the interrupted attempt.
-    const auto result = ensure_file_system(device, make_policy(GetParam(), !device.blocks.empty()));
+    const auto result =
+        ensure_file_system(device, make_policy(GetParam(), !device.blocks.empty(), 3));
     ASSERT_EQ(result.status(), Status()) << failing_index;
     EXPECT_EQ(run_checker(device, GetParam()), Status()) << failing_index;
   }
@@ -111,6 +115,24 @@ TEST_P(FormattingTest, KeepsAnExistingFileSystemEvenIfItsStartIsErased) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FileSystems, FormattingTest, ::testing::Values("ext4", "xfs"));
+
+TEST_P(FormattingTest, IsNotRepeatedAfterAnotherAttachmentOrOnAClone) {
+  MemoryDevice device(320 * kMiB);
+  for (int failing_index = 0; device.blocks.empty(); ++failing_index) {
+    device.request_count = 0;
+    device.failing_index = failing_index;
+    ASSERT_FALSE(ensure_file_system(device, make_policy(GetParam())).ok());
+  }
+  device.failing_index = INT_MAX;
+  ASSERT_TRUE(device.write(13 * kMiB, std::string(kBlockSize, 'x')).ok());
+  const auto expected_blocks = device.blocks;
+  FormatPolicy clone_policy = make_policy(GetParam(), true);
+  clone_policy.volume_id = "clone";
+  for (const FormatPolicy& policy : {make_policy(GetParam(), true, 5), clone_policy}) {
+    EXPECT_THAT(get_message(ensure_file_system(device, policy).status()), HasSubstr("interrupted"));
+    EXPECT_TRUE(device.blocks == expected_blocks);
+  }
+}
 
 TEST(BlankCheckTest, AnyFailedReadPreventsTheFormatting) {
   MemoryDevice probe(kGiB);
