@@ -5,8 +5,10 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <utility>
 
 #include "common/files.h"
+#include "csi/node_devices.h"
 #include "csi/region_client.h"
 #include "csi/services.h"
 #include "daemon/logging.h"
@@ -29,6 +31,12 @@ Result<Listener> start_listener(const std::filesystem::path& socket, ServiceList
   Listener listener{std::move(services), builder.BuildAndStart()};
   if (listener.server) return listener;
   return make_error(StatusCode::kUnavailable, "cannot listen on {}", socket.string());
+}
+
+Result<std::string> fetch_node_id(const NodeConfig& config) {
+  BULKHEAD_ASSIGN_OR_RETURN(devices, NodeDevices::create(config));
+  BULKHEAD_ASSIGN_OR_RETURN(identity, devices.get_identity());
+  return format_node_id(identity);
 }
 
 Status run_plugin(const std::filesystem::path& config_path) {
@@ -57,7 +65,14 @@ Status run_plugin(const std::filesystem::path& config_path) {
   // kubelet repeats a failed registration only for a new socket.
   std::atomic<bool> needs_registration = !registration_socket.empty();
   Result<Listener> registrar;
+  std::string node_id;
   do {
+    if (!registration_socket.empty()) {
+      // It also reads the node's id only then, and an agent that has lost its state has a new one.
+      const Result<std::string> present_id = fetch_node_id(*config.node);
+      if (present_id.ok() && std::exchange(node_id, *present_id) != *present_id)
+        needs_registration = true;
+    }
     if (!needs_registration.exchange(false)) continue;
     if (registrar.ok()) registrar->server->Shutdown(std::chrono::system_clock::now());
     registrar = absl::CancelledError();

@@ -581,3 +581,22 @@ def test_a_repetition_succeeds_only_once_its_change_outlives_etcd(start_cluster,
     driver.cluster.start_processes(*server_names)
     for method, fields in calls:
         controller.call_until_done(method, **fields)
+
+
+def test_the_plugin_registers_again_when_its_agent_has_a_new_id(start_cluster, start_driver):
+    driver = start_driver(start_cluster())
+    node, agent = driver.node, driver.cluster.get_process("agent-1")
+    socket_path = node.directory / "registration.sock"
+    config_path = node.directory / "config.toml"
+    config_path.write_text(config_path.read_text().replace(
+        "[node]", f'[node]\nregistration_socket = "{socket_path}"'))
+    node.kill_and_start()
+    wait_until(socket_path.exists, "the plugin registers")
+    # The link keeps the inode's number from being reused.
+    first_socket = node.directory / "first.sock"
+    os.link(socket_path, first_socket)
+    driver.cluster.kill_processes("agent-1")
+    next(agent.data_directory.rglob("agent.key")).unlink()
+    driver.cluster.start_processes("agent-1")
+    wait_until(lambda: first_socket.stat().st_nlink == 1 and socket_path.exists(),
+               "the plugin has a new registration socket", 60)
