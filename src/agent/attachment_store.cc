@@ -58,23 +58,24 @@ std::uint64_t AttachmentStore::compute_lock_id() const {
   return lock_id;
 }
 
-Result<std::vector<pb::AttachmentDocument>> AttachmentStore::load_all() const {
-  std::vector<pb::AttachmentDocument> attachments;
+Result<StoredAttachments> AttachmentStore::load_all() const {
+  StoredAttachments stored;
   std::error_code error;
   for (fs::directory_iterator entry(directory_, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
     if (entry->path().extension() != kExtension) continue;
     Result<pb::AttachmentDocument> attachment = load_attachment(entry->path());
     if (attachment.ok()) {
-      attachments.push_back(*std::move(attachment));
+      stored.attachments.push_back(*std::move(attachment));
     } else {
+      stored.has_skipped_file = true;
       spdlog::error("skipping {} (attach its volume again to replace it): {}",
                     entry->path().string(), get_message(attachment.status()));
     }
   }
   if (error) return make_system_error(error.value(), "cannot list {}", directory_.string());
-  std::ranges::sort(attachments, {}, &pb::AttachmentDocument::id);
-  return attachments;
+  std::ranges::sort(stored.attachments, {}, &pb::AttachmentDocument::id);
+  return stored;
 }
 
 Status AttachmentStore::save(const pb::AttachmentDocument& attachment) const {

@@ -9,6 +9,11 @@
 
 namespace bulkhead {
 
+struct StoredAttachments {
+  std::vector<pb::AttachmentDocument> attachments;
+  bool has_skipped_file = false;
+};
+
 // The agent's durable state: one owner-only JSON file per attachment. Calls block on the disk.
 class AttachmentStore {
  public:
@@ -18,7 +23,7 @@ class AttachmentStore {
   // Equal for the processes that take this lock until the host reboots. 0 if it is unknown.
   [[nodiscard]] std::uint64_t compute_lock_id() const;
   // Logs and skips a file that it cannot use, so that the other volumes are still served.
-  [[nodiscard]] Result<std::vector<pb::AttachmentDocument>> load_all() const;
+  [[nodiscard]] Result<StoredAttachments> load_all() const;
   [[nodiscard]] Status save(const pb::AttachmentDocument& attachment) const;
   // A failure leaves the file in place.
   [[nodiscard]] Status remove(const std::string& id) const;

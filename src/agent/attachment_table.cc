@@ -44,19 +44,20 @@ AttachmentTable::AttachmentTable(EventLoop& loop, AttachmentStore store,
   }
 }
 
-void AttachmentTable::restore(const std::vector<pb::AttachmentDocument>& attachments,
+void AttachmentTable::restore(const StoredAttachments& stored,
                               std::vector<SuspendedExport> suspended_exports) {
   const auto restore_export = [this](const pb::AttachmentDocument& attachment,
                                      SuspendedExport* suspended) {
     if (const Status status = start_export(attachment, suspended); !status.ok()) {
       spdlog::error("cannot export volume {}: {}", attachment.id(), get_message(status));
+      keep_unserved_device(attachment);
     }
   };
   for (SuspendedExport& suspended : suspended_exports) {
     restore_export(pb::AttachmentDocument(suspended.state.attachment()), &suspended);
   }
   for (const auto& [id, entry] : entries_) unsaved_ids_.insert(id);
-  for (const pb::AttachmentDocument& attachment : attachments) {
+  for (const pb::AttachmentDocument& attachment : stored.attachments) {
     const auto entry = entries_.find(attachment.id());
     if (entry == entries_.end()) {
       restore_export(attachment, nullptr);
@@ -64,8 +65,38 @@ void AttachmentTable::restore(const std::vector<pb::AttachmentDocument>& attachm
       unsaved_ids_.erase(attachment.id());
     }
   }
-  device_numbers_.remove_other_devices(list_device_numbers());
+  for (const pb::AttachmentDocument& attachment : device_records_.load_records()) {
+    if (!entries_.contains(attachment.id())) keep_unserved_device(attachment);
+    if (!entries_.contains(attachment.id())) device_records_.remove_record(attachment.id());
+  }
+  // A skipped file may name any of them.
+  if (!stored.has_skipped_file) device_numbers_.remove_other_devices(list_device_numbers());
   save_timer_.start(kSaveInterval, [this] { save_next_config(); });
+}
+
+// The device may have a user with buffered writes, so only the end of its attachment removes it.
+void AttachmentTable::keep_unserved_device(const pb::AttachmentDocument& attachment) {
+  if (attachment.protocol() != pb::AttachmentDocument::UBLK ||
+      std::ranges::count(ublk::list_device_numbers(), attachment.device_number()) == 0) {
+    return;
+  }
+  spdlog::error("the requests of {} wait until volume {} can be exported or is detached",
+                ublk::get_device_path(attachment.device_number()), attachment.id());
+  start_export(attachment, nullptr, /*is_unserved=*/true).IgnoreError();  // It cannot fail.
+}
+
+// `attachment` repeats that of `entry`, perhaps with a key that this agent can unseal.
+Result<ExportedVolume> AttachmentTable::serve_kept_device(EntryMap::iterator entry,
+                                                          pb::AttachmentDocument attachment) {
+  BULKHEAD_RETURN_IF_ERROR(check_data_key(attachment, sealing_key_));
+  const pb::AttachmentDocument& kept = entry->second.attachment;
+  attachment.set_protocol(kept.protocol());
+  attachment.set_device_number(kept.device_number());
+  attachment.set_socket_name(kept.socket_name());
+  BULKHEAD_RETURN_IF_ERROR(store_.save(attachment));
+  stop_export(entry, DrainReason::kExit, Duration::zero(), [] {});
+  BULKHEAD_RETURN_IF_ERROR(start_export(attachment));
+  return describe(attachment);
 }
 
 void AttachmentTable::add(const pb::AttachmentDocument& attachment,
@@ -167,6 +198,8 @@ Result<ExportedVolume> AttachmentTable::save_and_export(pb::AttachmentDocument a
     thread->add_controllers(attachment.zone(),
                             {attachment.controllers().begin(), attachment.controllers().end()});
   }
+  if (is_same && existing->second.is_unserved)
+    return serve_kept_device(existing, std::move(attachment));
   if (is_same) {
     threads_[existing->second.thread_index]->refresh_attachment(existing->second.export_id, config);
     return describe(existing->second.attachment);
@@ -323,15 +356,15 @@ std::vector<ExportedVolume> AttachmentTable::list() const {
 }
 
 Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment,
-                                     SuspendedExport* suspended) {
-  BULKHEAD_RETURN_IF_ERROR(check_data_key(attachment, sealing_key_));
+                                     SuspendedExport* suspended, bool is_unserved) {
+  if (!is_unserved) BULKHEAD_RETURN_IF_ERROR(check_data_key(attachment, sealing_key_));
   const auto thread_index =
       static_cast<std::size_t>(std::ranges::min_element(export_counts_) - export_counts_.begin());
   const ExportThread::ExportId export_id = ++last_export_id_;
   ExportThread& thread = *threads_[thread_index];
   VolumeHandlers handlers = make_handlers(attachment.id(), export_id);
   const EndpointAddress address{get_socket_path(socket_directory_, attachment),
-                                get_device_identity(attachment, lock_id_)};
+                                get_device_identity(attachment, lock_id_), is_unserved};
   if (suspended != nullptr) {
     thread.resume_export(export_id, attachment, address, std::move(*suspended),
                          std::move(handlers));
@@ -340,7 +373,8 @@ Status AttachmentTable::start_export(const pb::AttachmentDocument& attachment,
         thread.add_export(export_id, attachment, address, std::move(handlers)));
   }
   ++export_counts_[thread_index];
-  entries_[attachment.id()] = {attachment, export_id, thread_index};
+  entries_[attachment.id()] = {attachment, export_id, thread_index, is_unserved};
+  device_records_.save_record(attachment);
   return {};
 }
 
@@ -351,6 +385,7 @@ void AttachmentTable::stop_export(EntryMap::iterator entry, DrainReason reason,
   threads_[thread_index]->remove_export(entry->second.export_id, reason, drain_timeout,
                                         std::move(on_stopped));
   --export_counts_[thread_index];
+  if (reason == DrainReason::kDetach) device_records_.remove_record(entry->first);
   unsaved_ids_.erase(entry->first);
   entries_.erase(entry);
 }
@@ -415,7 +450,9 @@ void AttachmentTable::save_remaining_configs() {
 }
 
 Status AttachmentTable::save_config(const std::string& volume_id) {
-  Status status = store_.save(entries_.at(volume_id).attachment);
+  const Entry& entry = entries_.at(volume_id);
+  device_records_.save_record(entry.attachment);
+  Status status = entry.is_unserved ? Status() : store_.save(entry.attachment);
   if (status.ok()) {
     unsaved_ids_.erase(volume_id);
   } else {
@@ -443,6 +480,7 @@ std::vector<SuspendedExport> AttachmentTable::suspend_exports(PayloadWriter& pay
   std::vector<std::future<SuspendedExport>> results;
   results.reserve(entries_.size());
   for (const auto& [id, entry] : entries_) {
+    if (entry.is_unserved) continue;
     results.push_back(threads_[entry.thread_index]->suspend_export(entry.export_id, payloads));
   }
   std::vector<SuspendedExport> exports;

@@ -10,6 +10,7 @@
 #include "agent/attachment_store.h"
 #include "agent/control_client.h"
 #include "agent/device_numbers.h"
+#include "agent/device_records.h"
 #include "agent/export_thread.h"
 #include "agent/front_end_protocol.h"
 
@@ -25,8 +26,7 @@ class AttachmentTable {
   AttachmentTable& operator=(const AttachmentTable&) = delete;
 
   // Exports the attachments of the previous run, with the connections that it has passed on.
-  void restore(const std::vector<pb::AttachmentDocument>& attachments,
-               std::vector<SuspendedExport> suspended_exports);
+  void restore(const StoredAttachments& stored, std::vector<SuspendedExport> suspended_exports);
   // Idempotent. A later attachment of a volume replaces the earlier one. If the volume is being
   // detached, it waits for the drain. An attachment keeps its first `protocol`, by default NBD.
   void add(const pb::AttachmentDocument& attachment, std::optional<FrontEndProtocol> protocol,
@@ -61,6 +61,7 @@ class AttachmentTable {
     pb::AttachmentDocument attachment;
     ExportThread::ExportId export_id = 0;
     std::size_t thread_index = 0;
+    bool is_unserved = false;  // See EndpointAddress. It is neither stored nor suspended.
   };
   using StatusCallback = AttachedVolume::WriteCallback;
   struct ExportCall {
@@ -84,7 +85,10 @@ class AttachmentTable {
   [[nodiscard]] std::set<std::uint32_t> list_device_numbers() const;
   void remove_if_ended(const Entry& entry, absl::AnyInvocable<void(Result<bool>)> on_done);
   Status start_export(const pb::AttachmentDocument& attachment,
-                      SuspendedExport* suspended = nullptr);
+                      SuspendedExport* suspended = nullptr, bool is_unserved = false);
+  void keep_unserved_device(const pb::AttachmentDocument& attachment);
+  Result<ExportedVolume> serve_kept_device(EntryMap::iterator entry,
+                                           pb::AttachmentDocument attachment);
   void stop_export(EntryMap::iterator entry, VolumeExport::DrainReason reason,
                    Duration drain_timeout, Callback on_stopped);
   VolumeHandlers make_handlers(const std::string& volume_id, ExportThread::ExportId export_id);
@@ -100,6 +104,7 @@ class AttachmentTable {
   const std::uint64_t lock_id_;
   std::filesystem::path socket_directory_;
   DeviceNumbers device_numbers_;
+  DeviceRecords device_records_{socket_directory_ / "devices"};
   SealingKey sealing_key_;
   EntryMap entries_;
   // Callbacks that wait for the drain of a volume, by volume id.

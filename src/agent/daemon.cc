@@ -58,7 +58,7 @@ Status stop_or_pass_on_exports(AttachmentTable& table,
 }
 
 Result<std::weak_ptr<const PayloadMapping>> restore_exports(
-    AttachmentTable& table, const std::vector<pb::AttachmentDocument>& attachments,
+    AttachmentTable& table, const StoredAttachments& stored,
     const std::vector<FileDescriptor>& inherited_descriptors) {
   std::vector<SuspendedExport> exports;
   for (const FileDescriptor& queue : inherited_descriptors) {
@@ -68,7 +68,7 @@ Result<std::weak_ptr<const PayloadMapping>> restore_exports(
   if (!exports.empty()) spdlog::info("resuming {} exports of the previous agent", exports.size());
   const auto payloads =
       (exports.empty() ? PayloadReader() : exports.front().payloads).get_mapping();
-  table.restore(attachments, std::move(exports));
+  table.restore(stored, std::move(exports));
   return payloads;
 }
 
@@ -107,11 +107,12 @@ Status run_agent(const std::filesystem::path& config_path) {
   BULKHEAD_ASSIGN_OR_RETURN(store, AttachmentStore::open(state_directory));
   const Result<FileDescriptor> socket_lock = lock_directory(socket_directory, "sockets.lock");
   BULKHEAD_RETURN_IF_ERROR(socket_lock.status());
-  BULKHEAD_ASSIGN_OR_RETURN(attachments, store.load_all());
+  BULKHEAD_ASSIGN_OR_RETURN(stored, store.load_all());
+  const bool has_attachments = !stored.attachments.empty();
   BULKHEAD_ASSIGN_OR_RETURN(
-      agent_id, load_agent_id(state_directory, read_file("/etc/machine-id").value_or(""),
-                              !attachments.empty()));
-  AgentKey key(state_directory, agent_id, !attachments.empty());
+      agent_id,
+      load_agent_id(state_directory, read_file("/etc/machine-id").value_or(""), has_attachments));
+  AgentKey key(state_directory, agent_id, has_attachments);
 
   std::vector<IoContext> contexts;
   for (std::int64_t index = 0; index < thread_count; ++index) {
@@ -122,7 +123,7 @@ Status run_agent(const std::filesystem::path& config_path) {
                         key.get_sealing_key());
   // After any earlier failure, the connections stay in the store for the next attempt.
   BULKHEAD_ASSIGN_OR_RETURN(inherited_payloads,
-                            restore_exports(table, attachments, inherited_descriptors));
+                            restore_exports(table, stored, inherited_descriptors));
   table.register_metrics(daemon->get_metrics());
   BULKHEAD_ASSIGN_OR_RETURN(
       server, HttpServer::listen(

@@ -6,6 +6,7 @@
 #include "nbd/socket_server.h"
 #include "ublk/device_server.h"
 #include "ublk/kernel_driver.h"
+#include "ublk/unserved_device.h"
 #include "vhost_user/device_server.h"
 
 namespace bulkhead {
@@ -16,7 +17,11 @@ constexpr Duration kSessionCheckInterval = std::chrono::seconds(4);
 std::unique_ptr<FrontEnd> create_front_end(EventLoop& loop, VolumeServer& server,
                                            const pb::AttachmentDocument& attachment,
                                            const EndpointAddress& address) {
-  const auto& [socket_path, device] = address;
+  const auto& [socket_path, device, is_unserved] = address;
+  if (is_unserved) {
+    return std::make_unique<ublk::UnservedDevice>(
+        loop, ublk::create_kernel_driver(loop, device.number), device);
+  }
   if (attachment.protocol() == pb::AttachmentDocument::UBLK) {
     return std::make_unique<ublk::DeviceServer>(
         server, ublk::create_kernel_driver(loop, device.number), device);
@@ -28,6 +33,14 @@ std::unique_ptr<FrontEnd> create_front_end(EventLoop& loop, VolumeServer& server
                                              std::vector{attachment.name(), attachment.id()});
 }
 
+VolumeAttachment make_volume_attachment(const pb::AttachmentDocument& document, bool needs_key) {
+  VolumeAttachment attachment = to_volume_attachment(document);
+  if (needs_key) return attachment;
+  attachment.sealed_key.clear();
+  attachment.is_ciphertext = true;
+  return attachment;
+}
+
 }  // namespace
 
 VolumeExport::VolumeExport(EventLoop& loop, BlockClient& client, MemoryPool& memory_pool,
@@ -36,7 +49,7 @@ VolumeExport::VolumeExport(EventLoop& loop, BlockClient& client, MemoryPool& mem
     : loop_(loop),
       attachment_(attachment),
       server_(loop, memory_pool,
-              client.open_volume(to_volume_attachment(attachment),
+              client.open_volume(make_volume_attachment(attachment, !address.is_unserved),
                                  track_attachment(std::move(handlers)))),
       front_end_(create_front_end(loop, server_, attachment, address)),
       session_timer_(loop),

@@ -15,6 +15,9 @@ namespace bulkhead {
 struct EndpointAddress {
   std::filesystem::path socket_path;
   ublk::DeviceIdentity device;
+  // The device exists, but the agent lacks the attachment's key or file. The export then does no
+  // I/O, and only removes the device when the attachment ends.
+  bool is_unserved = false;
 };
 
 // One attached volume and its front end.

@@ -1,4 +1,4 @@
-"""Block devices through ublk. One guest with Linux 6.12 runs every case, since a boot is slow."""
+"""Block devices through ublk. Each guest with Linux 6.12 runs many cases, since a boot is slow."""
 
 import hashlib
 import json
@@ -163,8 +163,8 @@ def check_snapshot_and_interrupted_detach(cluster, guest, directory):
         hashlib.sha256(image_path.read_bytes()[:MIB]).hexdigest())
     for options in (["-p", "-E", "journal_only"], ["-f", "-n"]):
         subprocess.run(["/sbin/e2fsck", *options, image_path], check=True)
-    # A detach removes the attachment's file before its device.
-    guest.run_command("rm /var/lib/bulkhead/agent/vol-*.json")
+    # A detach removes the attachment's files before its device.
+    guest.run_command("rm /var/lib/bulkhead/agent/vol-*.json /run/bulkhead/devices/vol-*.json")
     kill_agent(guest)
     guest.run_command("while ls /dev/ublkc* > /dev/null; do sleep 0.1; done")
 
@@ -181,3 +181,41 @@ def test_device_in_a_guest(cluster, tmp_path):
     check_file_system(uri, tmp_path)
     assert read_range(connect_nbd(uri), 65536, 44 * MIB) == fenced_content
     assert read_range(connect_nbd(uri), 3 * 65536, 40 * MIB) == bytes(66048) + b"y\n" * 65280
+
+
+def test_device_stays_until_its_attachment_ends_whatever_the_agent_has_lost(cluster, tmp_path):
+    state = "/var/lib/bulkhead/agent"
+    cluster.cli.run("volume", "create", "data", "--zone", "a", "--size", "16MiB", "--encrypt")
+
+    def restart_agent(command):
+        guest.run_command(f"{command}; systemctl restart bulkhead@agent")
+        wait_for_agent(guest)
+
+    def check_unserved_device_is_in_use():
+        assert "in use by process" in guest.try_command("bulkhead volume detach data")[1]
+
+    with start_ublk_host(cluster, tmp_path) as guest:
+        device = attach_device(guest, "data")
+        # The user has the device open under another path, as in a container.
+        guest.run_command(f"mknod /dev/xvda b $(tr : ' ' < {get_sys_path(device)}/dev); "
+                          "exec 7<> /dev/xvda")
+        write_block = "dd if=/dev/zero bs=4k count=1 conv=fsync status=none >&7"
+
+        restart_agent(f"chmod 644 {state}/agent.key")
+        check_unserved_device_is_in_use()
+        restart_agent(f"chmod 600 {state}/agent.key")
+        guest.run_command(write_block)
+
+        # A new attach seals the volume's key to the agent's new key.
+        restart_agent(f"rm {state}/agent.key")
+        check_unserved_device_is_in_use()
+        assert attach_device(guest, "data") == device
+        guest.run_command(write_block)
+
+        guest.run_command(f"systemctl stop bulkhead@agent; {write_block} 2> /dev/null & pid=$!")
+        restart_agent(f"rm -r {state}")
+        guest.run_command(f"test -b {device} && kill -0 $pid")
+        cluster.cli.run("volume", "detach", "data", "--force")
+        assert guest.try_command("wait $pid")[0] != 0
+        guest.run_command("exec 7>&-; while ls /dev/ublkc* > /dev/null; do sleep 0.1; done")
+        guest.run_command("! dmesg | grep WARNING")

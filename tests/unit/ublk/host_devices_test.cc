@@ -1,6 +1,8 @@
 #include "ublk/host_devices.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -19,10 +21,17 @@ class HostDevicesTest : public testing::Test {
     std::ofstream(root_ / path) << content;
   }
 
-  void create_process(std::string_view name, std::string_view open_path) {
-    create_file("proc/42/comm", name);
-    fs::create_directories(root_ / "proc/42/fd");
-    fs::create_symlink(open_path, root_ / "proc/42/fd/3");
+  // Process 42 is in a container, where the device `name` is /dev/xvda.
+  [[nodiscard]] bool create_container(const std::string& name) {
+    create_file("sys/class/block/" + name + "/dev", "259:7\n");
+    for (const char* path : {"fd", "ns", "root/dev"}) fs::create_directories(process_ / path);
+    fs::create_symlink("mnt:[2]", process_ / "ns/mnt");
+    return ::mknod((process_ / "root/dev/xvda").c_str(), S_IFBLK, makedev(259, 7)) == 0;
+  }
+
+  void open_device(std::string_view process_name) {
+    create_file("proc/42/comm", process_name);
+    fs::create_symlink(process_ / "root/dev/xvda", process_ / "fd/3");
   }
 
   // Device 123 is unused in every case.
@@ -35,6 +44,7 @@ class HostDevicesTest : public testing::Test {
   }
 
   const fs::path root_ = fs::path(testing::TempDir()) / ("ublk-" + std::to_string(::getpid()));
+  const fs::path process_ = root_ / "proc/42";
 };
 
 TEST_F(HostDevicesTest, FindsEachUserOfADiskOrItsPartition) {
@@ -43,17 +53,28 @@ TEST_F(HostDevicesTest, FindsEachUserOfADiskOrItsPartition) {
     EXPECT_EQ(take_user(), "a mounted file system");
     create_file("sys/fs/btrfs/uuid/devices/" + name);
     EXPECT_EQ(take_user(), "a mounted file system");
-    create_file("proc/self/mounts", "proc /proc proc rw 0 0\n/dev/" + name + " /a vfat rw 0 0\n");
-    EXPECT_EQ(take_user(), "a mounted file system");
-    create_file("proc/swaps", "Filename\tType\n/dev/" + name + "\tpartition\n");
-    EXPECT_EQ(take_user(), "swap");
     create_file("sys/class/block/" + name + "/holders/dm-3");
     EXPECT_EQ(take_user(), "device dm-3");
-    create_file("sys/block/loop5/loop/backing_file", "/dev/" + name + "\n");
+  }
+}
+
+TEST_F(HostDevicesTest, FindsEachUserUnderAnyPath) {
+  for (const std::string name : {"ublkb1234", "ublkb1234p2"}) {
+    if (!create_container(name)) GTEST_SKIP() << "mknod is not permitted";
+    create_file("proc/42/mountinfo",
+                "1 1 0:5 / /proc rw - proc proc rw\n2 1 259:7 / /a rw - vfat /dev/xvda rw\n");
+    EXPECT_EQ(take_user(), "a mounted file system");
+    ASSERT_TRUE(create_container(name));
+    create_file("proc/swaps", "Filename\tType\n/dev/xvda\tpartition\n");
+    EXPECT_EQ(take_user(), "swap");
+    ASSERT_TRUE(create_container(name));
+    create_file("sys/block/loop5/loop/backing_file", "/dev/xvda\n");
     EXPECT_EQ(take_user(), "device loop5");
-    create_process("postgres\n", "/dev/" + name);
+    ASSERT_TRUE(create_container(name));
+    open_device("postgres\n");
     EXPECT_EQ(take_user(), "process 42 (\"postgres\")");
-    create_process("(udev-worker)\n", "/dev/" + name);
+    ASSERT_TRUE(create_container(name));
+    open_device("(udev-worker)\n");
     EXPECT_EQ(take_user(), "");
   }
 }
