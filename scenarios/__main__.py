@@ -11,6 +11,7 @@ from pathlib import Path
 
 from harness import REPOSITORY_ROOT
 from scenarios.faults import SCENARIOS
+from scenarios.faults.base import Scenario
 from scenarios.faults.random_faults import RANDOM_FAULTS_SECONDS
 from scenarios.parameters import SIZES
 from scenarios.report import format_summary, write_result
@@ -30,9 +31,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--fit-streams", action="store_true", default=None, dest="fits_streams",
                         help="in domain-loss, a shorter outage and a lower load, at which the "
                              "copy limit can keep the standbys current")
-    parser.add_argument("--variant", help="; ".join(
-        f"{name} {variant}: {description}" for name, scenario in SCENARIOS.items()
-        for variant, description in scenario.variants.items()))
+    parser.add_argument("--variant", help="; ".join(dict.fromkeys(
+        f"{'' if variant in Scenario.variants else name + ' '}{variant}: {description}"
+        for name, scenario in SCENARIOS.items()
+        for variant, description in scenario.variants.items())))
     duration = parser.add_mutually_exclusive_group()
     duration.add_argument("--time-scale", type=float, help="multiplies the faults' full durations")
     duration.add_argument("--seconds", type=float, help="the duration of random-faults or soak")

@@ -13,11 +13,19 @@ RELAY_SHARE = 0.0106
 # A server allocates a replica's space in units of this.
 CHUNK_SIZE = 256 * KIB
 BLOCK_SIZE = 4 * KIB
-# kMaxForwardedBytes in src/replication/replicator.cc.
-MAX_FORWARDED_BYTES = CHUNK_SIZE
+# Above kMaxForwardedBytes in src/replication/replicator.cc.
+LARGE_WRITE_SIZE = CHUNK_SIZE + BLOCK_SIZE
 # A server keeps a standby that nobody continues for this long, and then only as a cache.
 ABANDONED_COPY_SECONDS = 15
 ZONES = ("a", "b", "c")
+# The streams of the standbys count against the copy limit. They get half of it, ask for half as
+# much again as the tenants write, and take at least 64 KiB/s on each server.
+MIN_COPY_RATE_PER_SERVER = 256 * KIB
+COPY_RATE_PER_IOPS = 3 * 0.75 * 13 * KIB
+# Above it, three copies of every volume do not fit.
+MAX_STANDBY_WRITTEN_FRACTION = 0.7
+# A variant of every scenario.
+NO_STANDBYS = "no-standbys"
 
 
 @dataclass(frozen=True)
@@ -77,6 +85,11 @@ class Parameters:
     # Of zones b and c, the API and its probe, which would share no host with zone a. At 0 on two
     # cores, zone a's recovery keeps them waiting for a processor (journal/test-reliability.md).
     healthy_zone_niceness: int = 0
+
+    @property
+    def has_standbys(self) -> bool:
+        """Whether the zones keep the default, which is a standby for each volume that has room."""
+        return self.variant != NO_STANDBYS
 
     @property
     def filled_bytes(self) -> int:

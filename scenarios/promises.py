@@ -9,10 +9,11 @@ from typing import Any
 from harness.api import ApiLoad
 from scenarios import measures
 from scenarios.operator_api import Listing
-from scenarios.parameters import ABANDONED_COPY_SECONDS, CHUNK_SIZE, ZONES
+from scenarios.parameters import (
+    ABANDONED_COPY_SECONDS, CHUNK_SIZE, MAX_STANDBY_WRITTEN_FRACTION, ZONES)
 from scenarios.resources import set_session_niceness
 from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
-from scenarios.testbed import Testbed, wait_for_api
+from scenarios.testbed import MIN_CURRENT_SHARE, Testbed, wait_for_api
 
 API_P99_LIMIT_MS = 200
 # What a server did this long ago is in placement's status: a grant's term and a report's interval.
@@ -41,6 +42,17 @@ def check_api_latency(run: Run, probe_result: Any, suffix: str = "") -> None:
                               for entry in probe_result.pop("timeline") if entry["p99_ms"]]
     del probe_result["operations"]
     run.result.measures[f"calls to the healthy zones{suffix}"] = probe_result
+
+
+def evaluate_standbys(run: Run, expected_count: int) -> None:
+    status = wait_for_api(run.testbed.api.get_recovery_status, "placement answers")
+    if (run.parameters.written_fraction or 0) <= MAX_STANDBY_WRITTEN_FRACTION:
+        run.result.add_check("volumes with a standby at the fault, %",
+                             100 * status["standby_count"] / expected_count,
+                             ">=", 100 * MIN_CURRENT_SHARE)
+    run.result.add_target("standbys that are current at the fault, %",
+                          100 * status["current_standby_count"] / expected_count,
+                          ">=", 100 * MIN_CURRENT_SHARE)
 
 
 def check_reads(run: Run, report: Any) -> None:
@@ -167,16 +179,16 @@ def check_space(run: Run, max_provisioned_percentage: float) -> None:
 def check_disks(run: Run) -> None:
     """Stops the cluster, and compares the replicas on its disks with each other and the records."""
     testbed = run.testbed
-    has_standbys = wait_for_api(testbed.api.get_recovery_status, "placement answers")[
-        "standby_count"] > 0
     # Standby copies and moves under way are not leaks, and end with these settings. The pause
     # also ends the moves off a server that was slow, which go on for 30 s.
-    testbed.update_recovery_settings(
-        is_standby_enabled=False, is_rebalancing_enabled=False, is_paused=True)
+    for zone in ZONES:
+        testbed.update_recovery_settings(
+            zone, is_standby_enabled=False, is_rebalancing_enabled=False, is_paused=True)
+    reclaimed_at = time.monotonic() + ABANDONED_COPY_SECONDS + RECLAIM_INTERVAL_SECONDS
     wait_for_no_surplus(run)
-    if has_standbys:
+    if run.parameters.has_standbys:
         # No status shows a standby that a move has just left behind, because it reserves nothing.
-        time.sleep(ABANDONED_COPY_SECONDS + RECLAIM_INTERVAL_SECONDS)
+        time.sleep(max(0, reclaimed_at - time.monotonic()))
     listing = Listing(time.monotonic(), {})
     for zone in ZONES:
         listing.volumes.update(testbed.list_volumes(zone).volumes)

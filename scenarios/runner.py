@@ -18,7 +18,7 @@ from scenarios.faults import SCENARIOS
 from scenarios.faults.base import Scenario
 from scenarios.monitor import Monitor, sample_resources
 from scenarios.operator_api import Listing
-from scenarios.parameters import BLOCK_SIZE, MAX_FORWARDED_BYTES, Parameters
+from scenarios.parameters import LARGE_WRITE_SIZE, Parameters
 from scenarios.resources import set_session_niceness
 from scenarios.result import Result
 from scenarios.run import Run
@@ -40,8 +40,7 @@ def run_scenario(
         cluster = Cluster(directory / "cluster", injected_bugs, **get_cluster_options(parameters))
         cleanup.callback(cluster.destroy)
         cleanup.callback(archive_logs, cluster, output_directory)
-        testbed, attachments = build_testbed(
-            cluster, parameters, SCENARIOS[name].has_standbys, result)
+        testbed, attachments = build_testbed(cluster, parameters, result)
         generator = random.Random(seed)
         run_under_load(SCENARIOS[name](testbed, generator), testbed, attachments, generator, result)
     return result
@@ -53,12 +52,12 @@ def archive_logs(cluster: Cluster, output_directory: Path) -> None:
 
 
 def build_testbed(
-    cluster: Cluster, parameters: Parameters, has_standbys: bool, result: Result
+    cluster: Cluster, parameters: Parameters, result: Result
 ) -> tuple[Testbed, list[Any]]:
     logging.info("starting %d servers", sum(parameters.server_counts))
     started_at = time.monotonic()
     cluster.start()
-    testbed = Testbed(cluster, parameters, has_standbys)
+    testbed = Testbed(cluster, parameters)
     logging.info("creating %d volumes", sum(parameters.volume_counts))
     attachments = testbed.create_volumes()
     result.add_target("cluster start with all volumes, s", time.monotonic() - started_at, "<=", 180)
@@ -104,7 +103,7 @@ def assign_load(
             volume["prefill_bytes"] //= 2
     writers = [volume for volume in faulty_volumes if "weight" not in volume]
     for volume in writers[:parameters.large_mark_write_count]:
-        volume["mark_write_bytes"] = MAX_FORWARDED_BYTES + BLOCK_SIZE
+        volume["mark_write_bytes"] = LARGE_WRITE_SIZE
 
 
 def run_under_load(
@@ -133,6 +132,10 @@ def run_under_load(
         # Not in a `with` statement, which would leave the process behind if the prefill failed.
         load.__enter__()
         scenario.prepare_zone(testbed)
+        if parameters.has_standbys:
+            logging.info("waiting for the standbys")
+            result.measures["standby_count"] = testbed.wait_for_standbys(
+                scenario.count_standbys(parameters))
         monitor = Monitor(testbed, listing)
         run = Run(testbed, result, generator, listing, fill_sizes, writer_ids & fill_sizes.keys(),
                   load, monitor)
@@ -162,6 +165,8 @@ def apply_faults(scenario: Scenario, run: Run) -> float:
         probe = (cleanup.enter_context(promises.start_api_probe(run.testbed))
                  if scenario.has_api_probe else None)
         time.sleep(run.parameters.quiet_seconds)
+        if run.parameters.has_standbys:
+            promises.evaluate_standbys(run, scenario.count_standbys(run.parameters))
         fault_started_at = time.monotonic()
         try:
             scenario.inject_faults(run)

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import repeat
@@ -20,6 +21,11 @@ from scenarios.parameters import ZONES, Parameters
 from scenarios.resources import Usage, read_usage, set_session_niceness
 
 CONTROL_PLANE_ROLES = ("etcd", "controller", "placement")
+# kInventoryTimeout in src/placement/timing.h, and a margin.
+SWEEP_SECONDS = 6
+# Under load, a few streams lag at any moment.
+MIN_CURRENT_SHARE = 0.95
+STANDBY_TIMEOUT_SECONDS = 2400
 
 
 def get_cluster_options(parameters: Parameters) -> dict[str, Any]:
@@ -56,8 +62,7 @@ def get_names(processes: Iterable[Process]) -> list[str]:
 class Testbed:
     """Caches the process ids, so that a fault hits hundreds of processes within a millisecond."""
 
-    def __init__(self, cluster: Cluster, parameters: Parameters,
-                 has_standbys: bool = False) -> None:
+    def __init__(self, cluster: Cluster, parameters: Parameters) -> None:
         self.cluster = cluster
         self.parameters = parameters
         self.api = OperatorApi(cluster.config_path)
@@ -71,14 +76,17 @@ class Testbed:
         servers = self.select_processes("server")
         self.firewall.install_rules(servers, self.select_processes("placement"))
         self.servers = servers[:parameters.server_counts[0]]
-        # A standby would spare the copies that most faults are meant to cause.
-        for zone in ZONES[1:] if has_standbys else ZONES:
-            if self.select_processes("server", zone=zone):  # The benchmarks have one zone.
+        if not parameters.has_standbys:
+            for zone in ZONES:
                 self.update_recovery_settings(zone, is_standby_enabled=False)
         if parameters.copy_fraction is not None:
             self.set_budget(parameters.budget_fraction, parameters.copy_fraction)
         self.added_servers = servers[parameters.server_counts[0]:]
         if self.added_servers:
+            # Placement would take them for a correlated failure, and start no standby.
+            for name in get_names(self.added_servers):
+                cluster.cli.run(
+                    "server", "maintenance", name, "--zone", "a", "--restart-only", "--no-wait")
             cluster.stop_processes(*get_names(self.added_servers))
             self._killed_names.update(get_names(self.added_servers))
 
@@ -127,6 +135,37 @@ class Testbed:
     def update_recovery_settings(self, zone: str = "a", **settings: object) -> None:
         wait_for_api(lambda: self.api.call("PATCH", f"/v1/zones/{zone}/recovery", settings),
                      f"placement accepts {settings}")
+
+    def wait_for_standbys(self, volume_count: int) -> int:
+        """Returns the number of standbys, once nearly all are current and no further one starts.
+
+        A real zone has had days to build them, so no budget limits them meanwhile.
+        """
+        samples: list[tuple[float, int]] = []
+
+        def is_settled() -> bool:
+            status, now = self.api.get_recovery_status(), time.monotonic()
+            count = status["standby_count"]
+            if not samples or count > samples[-1][1]:
+                samples.append((now, count))
+            is_final = count >= volume_count or now - samples[-1][0] > 2 * SWEEP_SECONDS
+            return is_final and bool(status["current_standby_count"] >= MIN_CURRENT_SHARE * count)
+
+        self.set_budget(1)
+        wait_for_api(is_settled, "the standbys are current", STANDBY_TIMEOUT_SECONDS)
+        self.set_budget(self.parameters.budget_fraction, self.parameters.copy_fraction)
+        return samples[-1][1]
+
+    def find_standby_servers(self, volume_ids: Iterable[str]) -> dict[str, str]:
+        """By volume id, for those of the volumes whose standby is current."""
+        def explain_volume(volume_id: str) -> Any:
+            return wait_for_api(
+                lambda: self.api.call("GET", f"/v1/volumes/{volume_id}/explanation"),
+                f"the API explains {volume_id}")
+
+        return {explanation["volume"]["id"]: explanation["standby_server"]
+                for explanation in map(explain_volume, volume_ids)
+                if (explanation["standby_status"] or {}).get("state") == "current"}
 
     def find_leader(self, role: str) -> Process:
         """Returns the process of zone a that the servers are connected to."""
@@ -180,6 +219,11 @@ class Testbed:
         self.cluster.start_processes(*get_names(processes))
         self._killed_names.difference_update(get_names(processes))
         self._refresh_processes()
+
+    def add_servers(self) -> None:
+        for name in get_names(self.added_servers):
+            self.cluster.cli.run("server", "resume", name, "--zone", "a")
+        self.start_processes(self.added_servers)
 
     def end_faults(self) -> None:
         for clear_set in (self.firewall.set_partitioned, self.firewall.set_isolated):

@@ -6,6 +6,7 @@ from scenarios.faults.mass_loss import MassLoss
 from scenarios.faults.outages import ControlPlaneOutage, PowerBlip, PowerBlipWithLosses
 from scenarios.faults.placement_outage import PlacementOutage
 from scenarios.faults.random_faults import RandomFaults
+from scenarios.faults.repeated_loss import RepeatedLoss
 from scenarios.faults.server_failure import ServerFailure
 from scenarios.faults.sick_zone import SickZone
 from scenarios.faults.soak import Soak
@@ -17,6 +18,7 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "isolation-flap": IsolationFlap,
     "mass-loss": MassLoss,
     "domain-loss": DomainLoss,
+    "repeated-loss": RepeatedLoss,
     "placement-outage": PlacementOutage,
     "sick-zone": SickZone,
     "control-plane-outage": ControlPlaneOutage,

@@ -5,30 +5,23 @@ import random
 import time
 from dataclasses import replace
 
-from harness import KIB, MIB, Process
+from harness import MIB, Process
 from scenarios.faults.base import Scenario, find_maximum
 from scenarios.faults.link_flap import PERIOD_SECONDS
 from scenarios.measures import compute_counter_increase, summarize_stalls
 from scenarios.parameters import (
-    ABANDONED_COPY_SECONDS, CHUNK_SIZE, MEGABYTE, REJOIN_SHARE, Parameters)
-from scenarios.run import RECOVERY_TIMEOUT_SECONDS, Run
+    ABANDONED_COPY_SECONDS, CHUNK_SIZE, COPY_RATE_PER_IOPS, MAX_STANDBY_WRITTEN_FRACTION, MEGABYTE,
+    MIN_COPY_RATE_PER_SERVER, REJOIN_SHARE, Parameters)
+from scenarios.run import Run
 from scenarios.testbed import CONTROL_PLANE_ROLES, Testbed, get_names, wait_for_api
 
 DOMAIN_COUNT = 3
 OUTAGE_SECONDS = 300
 PROVISIONED_FRACTION = 0.92
-# Above it, three copies of every volume do not fit.
-MAX_STANDBY_WRITTEN_FRACTION = 0.7
-# kInventoryTimeout in src/placement/timing.h, and a margin.
-SWEEP_SECONDS = 6
 # A standby and a credit each take at least 1 MiB, which would distort the fill of smaller volumes.
 VOLUME_SIZE = 64 * MIB
 SMALL_SERVER_COUNT = 9
 COPY_FLOOR_PER_OUTAGE = 1.25
-# The streams of the standbys count against the copy limit. They get half of it, ask for half as
-# much again as the tenants write, and take at least 64 KiB/s on each server.
-MIN_COPY_RATE_PER_SERVER = 256 * KIB
-COPY_RATE_PER_IOPS = 3 * 0.75 * 13 * KIB
 
 
 def is_in_lost_domain(process: Process) -> bool:
@@ -59,12 +52,10 @@ class DomainLoss(Scenario):
     are_victims_unreadable = False
     # The survivors average 138%, and placement spreads the standbys evenly.
     max_provisioned_percentage = 165
-    standby_count = 0
-    variants = {
+    variants = Scenario.variants | {
         "leaders": "the domain has the leaders of the controller, placement and etcd",
         "placement": "placement is down as well",
         "flap": "the domain keeps its power, and again and again reaches nothing",
-        "no-standbys": "no volume has a standby, which must miss the write stall's target",
         "no-domains": "the servers have no labels, which must fail",
     }
 
@@ -106,28 +97,6 @@ class DomainLoss(Scenario):
             testbed.move_leader(next(
                 process for process in testbed.select_processes(role)
                 if is_in_lost_domain(process) == (variant == "leaders")))
-        if variant == "no-standbys":
-            return
-        # A real zone has had days to build its standbys.
-        testbed.set_budget(0.2)
-        testbed.update_recovery_settings(is_standby_enabled=True)
-        self._wait_for_standbys(testbed)
-        testbed.set_budget(testbed.parameters.budget_fraction, testbed.parameters.copy_fraction)
-
-    def _wait_for_standbys(self, testbed: Testbed) -> None:
-        """Until two sweeps of placement have started no further one, and all are current."""
-        counts: list[int] = []
-
-        def is_settled() -> bool:
-            time.sleep(SWEEP_SECONDS / 2)
-            status = testbed.api.get_recovery_status()
-            counts.append(status["standby_count"])
-            is_final = (counts[-1] == testbed.parameters.volume_counts[0]
-                        or len(counts) > 4 and counts[-1] <= counts[-5])
-            return is_final and bool(status["current_standby_count"] == counts[-1])
-
-        wait_for_api(is_settled, "the standbys are current", 10 * RECOVERY_TIMEOUT_SECONDS)
-        self.standby_count = counts[-1]
 
     def inject_faults(self, run: Run) -> None:
         testbed = run.testbed
@@ -197,7 +166,7 @@ class DomainLoss(Scenario):
         result.measures["fault"] = {
             "write_stall": stalls, "outage_seconds": self.outage_seconds,
             "forecast": self.forecast,
-            "standby_count": self.standby_count, "affected_volume_count": len(affected_ids),
+            "affected_volume_count": len(affected_ids),
             "volume_count_waiting_at_the_return": len(waiting_ids),
             "copy_floor_seconds": compute_copy_floor(run.parameters, len(affected_ids)),
             "recovery_bytes": compute_counter_increase(

@@ -8,7 +8,7 @@ from dataclasses import replace
 from harness import KIB, Process
 from scenarios.faults.base import Scenario, limit_copy_rate
 from scenarios.measures import compute_counter_increase, summarize_stalls
-from scenarios.parameters import RELAY_SHARE, Parameters
+from scenarios.parameters import LARGE_WRITE_SIZE, RELAY_SHARE, Parameters
 from scenarios.run import Run
 from scenarios.testbed import get_names
 
@@ -117,7 +117,21 @@ class LinkFlap(Scenario):
         total_bytes, relay_bytes = (
             compute_counter_increase(run.monitor.counters, start, self.observed_until, name)
             for name in ("recovery_bytes", "relay_bytes"))
-        return total_bytes - relay_bytes, relay_bytes
+        if not run.parameters.has_standbys:
+            return total_bytes - relay_bytes, relay_bytes
+        # The firewall cannot tell the standbys' streams and deltas from other copies.
+        copied_bytes = run.sum_stored_bytes(
+            volume_id for volume_id, times in run.monitor.move_times.items() for moved_at in times
+            if start <= moved_at <= self.observed_until)
+        # The catch-up of these goes through the relay.
+        lost_bytes = run.parameters.large_mark_write_count * LARGE_WRITE_SIZE
+        return copied_bytes + max(0, self._count_rejoin_bytes(run, start) - lost_bytes), relay_bytes
+
+    def _count_rejoin_bytes(self, run: Run, start: float) -> int:
+        """As the servers report them, whether direct or relayed."""
+        totals = [status["rejoin_bytes_total"] for sampled_at, status in run.monitor.recovery
+                  if start <= sampled_at <= self.observed_until]
+        return int(totals[-1] - totals[0])
 
     def _evaluate_heal(self, run: Run, affected_ids: set[str]) -> None:
         result = run.result
@@ -181,6 +195,10 @@ class LinkCut(LinkFlap):
 
     def evaluate(self, run: Run) -> None:
         super().evaluate(run)
+        if run.parameters.writes_at_mark:
+            run.result.add_check(
+                "coverage of P1: bytes caught up", self._count_rejoin_bytes(run, self.started_at),
+                ">=", LARGE_WRITE_SIZE)
         run.result.add_check("copies", sum(map(len, run.monitor.move_times.values())))
 
 
@@ -213,8 +231,10 @@ class IsolationFlap(LinkFlap):
                         - monitor.recovery[0][1]["copied_bytes_total"])
         # What one whole copy to each target would take. The margin is for windows in flight.
         distinct_bytes = run.sum_stored_bytes(volume_id for volume_id, _ in monitor.copy_targets)
-        run.result.add_target("bytes copied, % of one copy of each volume to each of its targets",
-                              100 * copied_bytes / max(distinct_bytes, 1), "<=", 110)
+        if not run.parameters.has_standbys:  # Their streams count as copied bytes.
+            run.result.add_target(
+                "bytes copied, % of one copy of each volume to each of its targets",
+                100 * copied_bytes / max(distinct_bytes, 1), "<=", 110)
         run.result.measures["fault"] = {
             "write_stall": summarize_stalls(
                 run.list_stalls(affected_ids - unavailable_ids, self.started_at)),

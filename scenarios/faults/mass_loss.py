@@ -1,6 +1,7 @@
 """30% of a zone's servers stay away until its spare space is used up. Then space appears."""
 
 import time
+from contextlib import suppress
 from dataclasses import replace
 from itertools import pairwise
 
@@ -13,6 +14,8 @@ from scenarios.testbed import get_names, wait_for_api
 
 # kGrantTerm in src/protocol/timing.h, and a margin.
 GRANT_EXPIRY_SECONDS = 2
+# Policy::correlated_hold_down in src/placement/policy.h.
+HOLD_DOWN_SECONDS = 60
 
 
 class MassLoss(Scenario):
@@ -21,28 +24,35 @@ class MassLoss(Scenario):
         parameters = replace(
             limit_bandwidth(parameters, size), writer_fraction=0.5,
             added_server_count=round(STORM_FRACTION * parameters.server_counts[0]))
+        if parameters.has_standbys:
+            # More writers would take all free space, and no idle volume would meet their reserve.
+            parameters = replace(parameters, writer_fraction=0.2)
         if size != "stand-in":
             return parameters
         # The memory goes to the volumes that are copied first. At a lower bandwidth, the one block
         # that each server may send for rejoin would take a noticeable part of the budget.
-        return replace(parameters, server_bandwidth=2 * MEGABYTE, affected_fill_size=2 * MIB,
-                       fill_sizes=(256 * KIB, 64 * KIB, 64 * KIB))
+        if not parameters.has_standbys:
+            parameters = replace(parameters, server_bandwidth=2 * MEGABYTE)
+        return replace(
+            parameters, affected_fill_size=2 * MIB, fill_sizes=(256 * KIB, 64 * KIB, 64 * KIB))
 
     def inject_faults(self, run: Run) -> None:
         testbed = run.testbed
+        self.standby_ids = self._find_volumes_with_surviving_standby(run)
         run.record_event(f"{len(self.victims)} servers killed")
         testbed.kill_processes(self.victims)
         mark_index = run.add_mark()
         time.sleep(run.scale_duration(6))
         self._replace_leader(run)
 
+        self._wait_for_promotions(run)
         self._wait_for_no_copy(run, "no copy has space")
         self.exhausted_at = run.record_event("no copy has space")
         time.sleep(run.scale_duration(30, minimum_seconds=4))
         run.record_write_gate(mark_index, self.victims)
 
         self.added_at = run.record_event(f"{len(testbed.added_servers)} servers added")
-        testbed.start_processes(testbed.added_servers)
+        testbed.add_servers()
         wait_for_api(lambda: testbed.api.get_recovery_status()["waiting_writer_count"] == 0,
                      "no writer waits", RECOVERY_TIMEOUT_SECONDS)
         self.drained_at = run.record_event("no writer waits")
@@ -52,6 +62,24 @@ class MassLoss(Scenario):
         run.record_write_gate(mark_index, self.victims)
         self.returned_at = run.record_event("the killed servers return")
         testbed.start_processes(self.victims)
+
+    def _find_volumes_with_surviving_standby(self, run: Run) -> set[str]:
+        """Of those that lose one member."""
+        names = get_names(self.victims)
+        listing = run.testbed.list_volumes()
+        standby_servers = run.testbed.find_standby_servers(
+            listing.find_volumes_on(names) - listing.find_volumes_on(names, member_count=2))
+        return {volume_id for volume_id, name in standby_servers.items() if name not in names}
+
+    def _wait_for_promotions(self, run: Run) -> None:
+        """The idle volumes take their standbys at the end of their hold-down, without space."""
+        def has_recovered() -> bool:
+            self.waiting_ids = self.standby_ids & run.testbed.api.list_volumes().find_volumes_on(
+                get_names(self.victims))
+            return not self.waiting_ids
+
+        with suppress(TimeoutError):
+            wait_for_api(has_recovered, "the standbys are members", 2 * HOLD_DOWN_SECONDS)
 
     def _replace_leader(self, run: Run) -> None:
         """The old leader wakes up unaware of its successor, and P4 must hold throughout.
@@ -72,7 +100,8 @@ class MassLoss(Scenario):
         """A poll can miss short copies, but not the lack of space that they leave."""
         def has_granted() -> bool:
             status = run.testbed.api.get_recovery_status()
-            return status["active_count"] > 0 or "no_space" in status["queued_count_by_reason"]
+            return (status["active_count"] + status["current_standby_count"] > 0
+                    or "no_space" in status["queued_count_by_reason"])
 
         wait_for_api(has_granted, description)
 
@@ -91,8 +120,12 @@ class MassLoss(Scenario):
             compute_counter_increase(
                 run.monitor.counters, self.paused_at + GRANT_EXPIRY_SECONDS, self.added_at),
             ">=", min(run.fill_sizes.values()))
-        self._evaluate_utilization(run)
-        self._evaluate_order(run)
+        if run.parameters.has_standbys:
+            run.result.add_check("volumes whose standby survived", len(self.standby_ids), ">=", 1)
+            run.result.add_check("those of them that kept one copy", len(self.waiting_ids))
+        else:
+            self._evaluate_utilization(run)
+            self._evaluate_order(run)
         middle = (self.exhausted_at + self.added_at) / 2
         first_count, second_count = (
             compute_counter_increase(run.monitor.counters, start, end, "placement_packet_count")

@@ -16,7 +16,6 @@ WITNESS_TIMEOUT_SECONDS = 10
 
 class ControlPlaneOutage(Scenario):
     has_api_probe = False
-    has_standbys = True
 
     def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
         return generator.sample(servers, 1)
@@ -63,7 +62,6 @@ class PowerBlip(Scenario):
     """SIGKILL drops no unsynced data, so only the simulator's disks test the flushes."""
 
     are_victims_unreadable = False
-    has_standbys = True
 
     def choose_victims(self, servers: list[Process], generator: random.Random) -> list[Process]:
         return servers

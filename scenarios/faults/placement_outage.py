@@ -12,7 +12,7 @@ from harness.api import ApiLoad
 from scenarios.faults.base import Scenario, find_maximum
 from scenarios.faults.server_failure import Failure, fail_server
 from scenarios.operator_api import Listing
-from scenarios.parameters import MEGABYTE, Parameters
+from scenarios.parameters import ABANDONED_COPY_SECONDS, MEGABYTE, Parameters
 from scenarios.run import Run
 from scenarios.testbed import get_names
 
@@ -77,10 +77,16 @@ class PlacementOutage(Scenario):
 
     def _fail_server_in_outage(self, run: Run, placements: list[Process]) -> Failure:
         testbed = run.testbed
+        server = self.victims[0]
+        if run.parameters.has_standbys:  # The races have used them.
+            testbed.wait_for_standbys(self.count_standbys(run.parameters))
+        standby_servers = testbed.find_standby_servers(
+            testbed.list_volumes().find_volumes_on([server.name]) & run.writer_ids)
         run.record_event("placement killed")
         testbed.kill_processes(placements)
-        time.sleep(TAKEOVER_SECONDS)
-        server = self.victims[0]
+        # By then, a standby whose stream has ended is only a cached copy.
+        time.sleep(run.scale_duration(60, minimum_seconds=TAKEOVER_SECONDS + (
+            ABANDONED_COPY_SECONDS if run.parameters.has_standbys else 0)))
         listing = testbed.list_volumes()
         floor_seconds = run.compute_copy_floor(listing, server)
         start = run.record_event(f"{server.name} killed")
@@ -89,7 +95,10 @@ class PlacementOutage(Scenario):
             # Longer than the target, so that the server's return cannot meet it.
             with run.record_early_write_gates(mark_index, [server]):
                 time.sleep(6 + 2 * floor_seconds)
-            run.record_write_gate(mark_index, [server])
+            last_listing = run.record_write_gate(mark_index, [server])
+        self.is_promoted = [name in last_listing.get_members(volume_id)
+                            for volume_id, name in standby_servers.items()
+                            if server.name not in last_listing.get_members(volume_id)]
         testbed.start_processes(placements)
         return Failure("killed", start, run.wait_for_redundancy(),
                        listing.find_volumes_on([server.name]), floor_seconds)
@@ -170,6 +179,11 @@ class PlacementOutage(Scenario):
             "a server fails during the outage: write stall max, s",
             find_maximum(run.list_stalls(failure.affected_ids, failure.start, failure.end)),
             "<=", 3 + 1.25 * failure.copy_floor_seconds)
+        if run.parameters.has_standbys:
+            result.add_check("a server fails during the outage: promoted standbys",
+                             self.is_promoted.count(True), ">=", 1)
+            result.add_check("a server fails during the outage: full copies beside a standby",
+                             self.is_promoted.count(False))
         result.measures["races"] = self.races
         result.add_check("races that overlapped", self.races["overlapped_count"], ">=",
                          run.parameters.race_count)

@@ -18,19 +18,21 @@ RANDOM_FAULTS_SECONDS = 600
 FAULT_SECONDS = (0.2, 6.0)
 FATAL_KINDS = ("killed", "killed together", "disk lost")
 CONTROL_PLANE_ROLES = ("controller", "placement", "etcd")
+SOME_STANDBYS = "some-standbys"
 
 
 class RandomFaults(Scenario):
-    """Each round fails servers and, half of the time, a process of the control plane as well.
-
-    Every second volume stores too little for a standby, so that promotions meet whole copies.
-    """
+    """Each round fails servers and, half of the time, a process of the control plane as well."""
 
     are_victims_unreadable = False
-    has_standbys = True
+    variants = Scenario.variants | {
+        SOME_STANDBYS: "every second volume stores too little for a standby, so that promotions "
+                       "meet full copies"}
 
     @classmethod
     def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
+        if parameters.variant != SOME_STANDBYS:
+            return parameters
         # A whole copy still has several chunks.
         fill_size = max(parameters.fill_sizes[0], MIB if size == "small" else 0)
         return replace(
@@ -46,9 +48,12 @@ class RandomFaults(Scenario):
         return servers
 
     def prepare_zone(self, testbed: Testbed) -> None:
-        if self.has_standbys:
+        if testbed.parameters.variant == SOME_STANDBYS:
             testbed.update_recovery_settings(
                 standby_threshold_bytes=testbed.parameters.fill_sizes[0])
+
+    def count_standbys(self, parameters: Parameters) -> int:
+        return super().count_standbys(parameters) // (2 if parameters.has_half_fills else 1)
 
     def inject_faults(self, run: Run) -> None:
         end = time.monotonic() + run.scale_duration(RANDOM_FAULTS_SECONDS)
@@ -101,7 +106,9 @@ class RandomFaults(Scenario):
 
     def evaluate(self, run: Run) -> None:
         run.result.measures["round_count"] = self.round_count
-        if not self.has_standbys:
+        if run.parameters.variant != SOME_STANDBYS:
+            run.result.add_check(
+                "replaced members", sum(map(len, run.monitor.move_times.values())), ">=", 1)
             return
         for name, has_standby in (("with", True), ("without", False)):
             run.result.add_check(f"replaced members of volumes {name} a standby", sum(

@@ -37,11 +37,10 @@ def get_warm_up_seconds(resource: str, label: str) -> float:
 class Soak(RandomFaults):
     """A restart would hide a leak, so some processes of each role are never killed."""
 
-    has_standbys = False
-
     @classmethod
     def adjust_parameters(cls, parameters: Parameters, size: str) -> Parameters:
-        return replace(parameters, time_scale=SOAK_SECONDS / RANDOM_FAULTS_SECONDS)
+        return replace(super().adjust_parameters(parameters, size),
+                       time_scale=SOAK_SECONDS / RANDOM_FAULTS_SECONDS)
 
     def __init__(self, testbed: Testbed, generator: random.Random) -> None:
         super().__init__(testbed, generator)

@@ -15,6 +15,8 @@ pytestmark = [
     pytest.mark.exclusive,  # Every scenario checks P5.
     pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root"),
 ]
+# Their bugs are in the pacing, the order or the completion of full copies.
+CONTROLS_OF_FULL_COPIES = ("isolation-flap", "link-flap", "mass-loss", "placement-outage")
 
 
 @pytest.fixture
@@ -54,6 +56,21 @@ def test_scenario_violates_no_promise(data_directory, name):
     assert (exit_code, violated) == (0, [])
 
 
+@pytest.mark.parametrize("name, variant", [
+    ("random-faults", "some-standbys"),
+    ("random-faults", "no-standbys"),
+    ("server-failure", "no-standbys"),
+    ("link-flap", "no-standbys"),
+    ("isolation-flap", "no-standbys"),
+    ("mass-loss", "no-standbys"),
+])
+def test_scenario_with_full_copies_violates_no_promise(data_directory, name, variant):
+    output_directory = REPOSITORY_ROOT / "results" / f"{name}-small-{variant}"
+    exit_code, violated, _ = run_scenario(
+        name, data_directory, output_directory, f"--variant={variant}")
+    assert (exit_code, violated) == (0, [])
+
+
 def test_domain_loss_without_labels_loses_both_replicas(data_directory, tmp_path):
     exit_code, violated, _ = run_scenario(
         "domain-loss", data_directory, tmp_path, "--variant=no-domains")
@@ -75,6 +92,8 @@ def test_domain_loss_without_labels_loses_both_replicas(data_directory, tmp_path
 ])
 def test_injected_bug_fails_its_check(data_directory, tmp_path, name, bugs, expected_prefixes):
     options = [f"--inject-bug={bug}" for bug in bugs.split()]
+    if name in CONTROLS_OF_FULL_COPIES:
+        options.append("--variant=no-standbys")
     exit_code, violated, missed = run_scenario(name, data_directory, tmp_path, *options)
     assert exit_code == 1
     for prefix in expected_prefixes:
