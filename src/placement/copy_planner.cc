@@ -81,10 +81,12 @@ bool may_share_server(const Task& task) {
   return task.priority <= Priority::kWriter || task.is_standby();
 }
 
-// A delta into the source's domain is worth a later move only if the copy is urgent or temporary.
-bool prefers_spread_to_delta(const Task& task) {
-  return !task.is_degraded() && task.priority > Priority::kWriter &&
-         task.move->reason != MoveReason::kReboot;
+// A delta into the source's domain is worth a later move only if the copy is urgent or temporary,
+// or if it is a re-mirror that has begun there or has its standby there.
+bool prefers_spread_to_delta(const Task& task, const Node& node) {
+  if (task.priority <= Priority::kWriter) return false;
+  return task.is_degraded() ? node.find_candidate(task.pair_id) == nullptr
+                            : task.move->reason != MoveReason::kReboot;
 }
 
 // A standby becomes a cached copy when its stream ends, and is then worth as much as before.
@@ -623,8 +625,8 @@ std::optional<WaitReason> CopyPlanner::assign_prepared_target(Task& task, const 
 
 // The node that the move names, whose copy of the volume lacks the least, or that has been cleared.
 const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& route,
-                                              const Affinity& affinity, Time now,
-                                              NodeHealth health) const {
+                                              const Affinity& affinity, Time now, NodeHealth health,
+                                              bool may_share_domain) const {
   const Node& source = zone_.get_node(route.source);
   const auto is_usable = [&](const Node& node) {
     const bool has_health = node.get_io_health() == health ||
@@ -648,7 +650,8 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
     if (!is_prepared && (is_space_reserved(task) || affinity.exceeds_server_limit(node))) continue;
     // Only a writer that is spared a long copy is worth a shared server.
     if (affinity.shares_server(node) && task.stored_bytes < kLongCopyBytes) continue;
-    if (prefers_spread_to_delta(task) && node.get_distance(source) != Distance::kSeparate &&
+    if (!may_share_domain && prefers_spread_to_delta(task, node) &&
+        node.get_distance(source) != Distance::kSeparate &&
         zone_.get_domains().count_unavoidable_sharing({&source}, task.size_bytes) == 0) {
       continue;
     }
@@ -659,6 +662,24 @@ const Node* CopyPlanner::find_prepared_target(const Task& task, const Route& rou
   if (best != nullptr || !task.cleared_target) return best;
   const Node& cleared = zone_.get_node(*task.cleared_target);
   return is_usable(cleared) ? &cleared : nullptr;
+}
+
+// A holder that was passed over for its health or its domain, if the target `other` is no better.
+const Node* CopyPlanner::find_equal_holder(const Task& task, const Route& route,
+                                           const Affinity& affinity, const Node* other,
+                                           Time now) const {
+  const bool may_share_domain =
+      task.is_degraded() &&
+      (other == nullptr ||
+       other->get_distance(zone_.get_node(route.source)) != Distance::kSeparate);
+  for (const NodeHealth health : {NodeHealth::kHealthy, NodeHealth::kSlow, NodeHealth::kImpaired}) {
+    if (other != nullptr && health > other->get_health()) break;
+    if (health == NodeHealth::kHealthy && !may_share_domain) continue;
+    if (const Node* holder =
+            find_prepared_target(task, route, affinity, now, health, may_share_domain))
+      return holder;
+  }
+  return nullptr;
 }
 
 // The conditions of the task's kind.
@@ -740,14 +761,8 @@ bool CopyPlanner::has_thin_target(const Task& task) {
 std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& route,
                                                      const Affinity& affinity, bool is_thin,
                                                      Time now) {
-  const auto find_unhealthy_holder = [&](NodeHealth worst_health) {
-    const Node* holder = find_prepared_target(task, route, affinity, now, NodeHealth::kSlow);
-    return holder == nullptr && worst_health >= NodeHealth::kImpaired
-               ? find_prepared_target(task, route, affinity, now, NodeHealth::kImpaired)
-               : holder;
-  };
   if (is_space_reserved(task)) {
-    const Node* holder = find_unhealthy_holder(NodeHealth::kDown);
+    const Node* holder = find_equal_holder(task, route, affinity, /*other=*/nullptr, now);
     return holder != nullptr ? assign_prepared_target(task, route, *holder, now)
                              : WaitReason::kSpaceReserved;
   }
@@ -782,11 +797,9 @@ std::optional<WaitReason> CopyPlanner::select_target(Task& task, const Route& ro
   };
   const std::optional<NodeIndex> target =
       selector_.select_node(is_thin ? 0 : task.get_occupied_bytes(), {&source}, affinity, get_load);
-  if (const NodeHealth health = target ? zone_.get_node(*target).get_health() : NodeHealth::kDown;
-      health != NodeHealth::kHealthy) {
-    if (const Node* holder = find_unhealthy_holder(health))
-      return assign_prepared_target(task, route, *holder, now);
-  }
+  const Node* other = target ? &zone_.get_node(*target) : nullptr;
+  if (const Node* holder = find_equal_holder(task, route, affinity, other, now))
+    return assign_prepared_target(task, route, *holder, now);
   if (!target) {
     max_thin_room_bytes_ = is_thin ? std::nullopt : max_thin_room_bytes_;  // It may have fallen.
     if (has_excluded_node) return task.retry_reason;

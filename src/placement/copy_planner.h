@@ -82,7 +82,11 @@ class CopyPlanner {
   [[nodiscard]] bool has_better_target(const Task& task, Time now) const;
   [[nodiscard]] const Node* find_prepared_target(const Task& task, const Route& route,
                                                  const Affinity& affinity, Time now,
-                                                 NodeHealth health = NodeHealth::kHealthy) const;
+                                                 NodeHealth health = NodeHealth::kHealthy,
+                                                 bool may_share_domain = false) const;
+  [[nodiscard]] const Node* find_equal_holder(const Task& task, const Route& route,
+                                              const Affinity& affinity, const Node* other,
+                                              Time now) const;
   std::optional<WaitReason> assign_prepared_target(Task& task, const Route& route,
                                                    const Node& target, Time now);
   [[nodiscard]] Affinity build_affinity(const Task& task) const {

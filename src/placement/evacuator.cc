@@ -70,6 +70,24 @@ void Evacuator::evacuate_nodes(Time now) {
   }
 }
 
+// Its pairs stay in sync, but complete no snapshot, revert or resize without its reports.
+void Evacuator::evacuate_nodes_without_controller(Time now) {
+  for (const PairId pair_id : moves_.list_moves(MoveReason::kNoController)) {
+    if (!zone_.get_node(moves_.get_moves().at(pair_id).replaced).is_down_at_controller)
+      moves_.cancel_move(pair_id, now);
+  }
+  const Duration hold_down =
+      zone_.are_many_servers_cut_off() ? policy_.long_hold_down : policy_.controller_loss_hold_down;
+  for (const Node& node : zone_.get_nodes()) {
+    if (!node.is_down_at_controller || now - node.controller_reached_at < hold_down) continue;
+    for (const ReportedReplica& replica : node.replicas) {
+      // The source needs a lease for its seal.
+      if (zone_.get_node(replica.peer).get_health() <= NodeHealth::kSlow)
+        moves_.move_replica(node, replica, {Priority::kMove, MoveReason::kNoController}, now);
+    }
+  }
+}
+
 // A server that restarts in another rack can join its peer's.
 void Evacuator::separate_racks(Time now) {
   for (const PairId pair_id : moves_.list_moves(MoveReason::kSharedRack)) {

@@ -17,6 +17,7 @@ class Evacuator {
       : zone_(zone), queue_(queue), moves_(moves), selector_(selector), policy_(policy) {}
 
   void evacuate_nodes(Time now);
+  void evacuate_nodes_without_controller(Time now);
   void separate_racks(Time now);
   // Returns the number of items that it examined.
   std::size_t separate_spread_groups(const Node& node, Time now);

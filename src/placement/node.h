@@ -130,6 +130,7 @@ struct Node {
   Time slow_since;                    // The start of the last verdict.
   // It has no lease although most nodes have one, so the controller counts it as down.
   bool is_down_at_controller = false;
+  Time controller_reached_at;  // When that was last false.
 
   [[nodiscard]] std::uint64_t get_bandwidth() const {
     return description.bandwidth_bytes_per_second();

@@ -60,6 +60,8 @@ struct Policy {
   Duration isolated_hold_down = std::chrono::seconds(4);
   Duration correlated_hold_down = std::chrono::seconds(60);
   Duration long_hold_down = std::chrono::minutes(15);
+  // How long pairs that are in sync keep a member that has lost only the controller.
+  Duration controller_loss_hold_down = std::chrono::seconds(30);
   // How long even a writer waits for a peer to start, or for a relay to a peer that is up.
   Duration reconnect_timeout = std::chrono::seconds(5);
 

@@ -120,7 +120,7 @@ void RecoveryQueue::add_demand(Task& task) {
   if (!task.blocked_until && !task.is_standby()) {
     demand.backlog_bytes =
         std::clamp(task.get_remaining_bytes(), task.get_short_copy_bytes() / 4, kGiB);
-    if (task.priority == Priority::kBackground && task.assignment) demand.background_move_count = 1;
+    if (task.priority == Priority::kBackground) demand.background_move_count = 1;
   }
   if (task.is_standby()) {
     demand.standby_count = 1;

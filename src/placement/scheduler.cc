@@ -333,6 +333,7 @@ void Scheduler::plan_moves(Time now) {
   moves_.refresh_moves(now);
   evacuator_.cancel_needless_moves(now);
   evacuator_.evacuate_nodes(now);
+  evacuator_.evacuate_nodes_without_controller(now);
   standbys_.evict_copies_of_draining_nodes(now);
   reboots_.plan_moves(now);
   evacuator_.separate_racks(now);

@@ -22,14 +22,19 @@ class TargetFinder {
   [[nodiscard]] std::optional<ForecastTarget> find_prepared_target(
       const ReportedReplica& replica) const {
     const Task* task = scheduler_.get_queue().find_task(replica.pair_id);
+    const auto is_reachable = [&](const Node& node) {
+      return task == nullptr || !task->is_standby() || !task->unreachable_since ||
+             task->move->target != node.index;
+    };
     if (task != nullptr && task->assignment) {
       const Node& node = zone_.get_node(task->assignment->target);
-      if (is_usable(node, replica)) return ForecastTarget{&node, task->assignment->remaining_bytes};
+      if (is_usable(node, replica) && is_reachable(node))
+        return ForecastTarget{&node, task->assignment->remaining_bytes};
     }
     std::optional<ForecastTarget> best;
     for (const NodeIndex index : zone_.find_copy_holders(replica.pair_id)) {
       const Node& holder = zone_.get_node(index);
-      if (!is_usable(holder, replica)) continue;
+      if (!is_usable(holder, replica) || !is_reachable(holder)) continue;
       const std::uint64_t bytes = holder.estimate_missing_bytes(
           replica.pair_id, replica.stored_bytes, replica.last_sequence);
       if (!best || bytes < best->missing_bytes) best = ForecastTarget{&holder, bytes};

@@ -217,11 +217,16 @@ void StandbyPlanner::review_option(const Option& option, Time now) {
       stop_standby(pair_id, now);
     } else if (!is_useful || has_failed || !can_keep(option, target, now)) {
       // A reserved standby stays until another has begun.
-      return option.replica.rules.has_reserved_standby()
-                 ? replace_standby(option, target, now)
-                 : evict_standby(pair_id, target.index, now);
+      if (!option.replica.rules.has_reserved_standby())
+        return evict_standby(pair_id, target.index, now);
+      replace_standby(option, target, now);
+      return;
     } else if (has_better_holder(option, target, now)) {
       evict_standby(pair_id, target.index, now);
+    } else if (is_unreachable_for_long(*task, now) && replace_standby(option, target, now)) {
+      // It would otherwise be the better holder until its successor is half full.
+      if (!option.replica.rules.has_reserved_standby()) evict_standby(pair_id, target.index, now);
+      return;
     } else {
       task->follow_replica(option.replica);
       evict_surplus_standbys(pair_id, target);
@@ -240,11 +245,28 @@ void StandbyPlanner::review_option(const Option& option, Time now) {
   if (target != nullptr) start_standby(option, *target, now);
 }
 
-void StandbyPlanner::replace_standby(const Option& option, const Node& holder, Time now) {
+// Many failed links are probably one fault, which ends before the standbys could be rebuilt.
+bool StandbyPlanner::is_unreachable_for_long(Task& task, Time now) const {
+  const Node& source = zone_.get_node(task.move->source);
+  const Node& target = zone_.get_node(*task.move->target);
+  if (!target.is_reporting || source.is_impaired) {
+    task.unreachable_since.reset();
+    return false;
+  }
+  // No copy is attempted to such a target, and so none fails.
+  if (task.blocked_until && (target.is_impaired || !source.can_reach(target)))
+    task.unreachable_since = task.unreachable_since.value_or(now);
+  const Duration timeout =
+      zone_.are_many_servers_cut_off() ? policy_.standby_hold_down : policy_.correlated_hold_down;
+  return task.blocked_until && task.unreachable_since && now - *task.unreachable_since >= timeout;
+}
+
+bool StandbyPlanner::replace_standby(const Option& option, const Node& holder, Time now) {
   const Node* target = may_start_standby() ? select_target(option) : nullptr;
-  if (target == nullptr || target == &holder) return;
+  if (target == nullptr || target == &holder || !option.node.can_reach(*target)) return false;
   stop_standby(option.replica.pair_id, now);
   start_standby(option, *target, now);
+  return true;
 }
 
 // A former member may report its cached copy only after a whole copy has begun elsewhere.

@@ -94,7 +94,10 @@ class StandbyPlanner {
   const Node* select_spread_target(const Option& option, const Node& holder, Time now);
   void spread_standbys(const Node& node, Time now);
   void start_standby(const Option& option, const Node& target, Time now);
-  void replace_standby(const Option& option, const Node& holder, Time now);
+  // Also updates Task::unreachable_since.
+  bool is_unreachable_for_long(Task& task, Time now) const;
+  // Returns whether it has found another node.
+  bool replace_standby(const Option& option, const Node& holder, Time now);
   void evict_surplus_standbys(PairId pair_id, const Node& target);
   void index_standby(PairId pair_id, const Standby& standby);
   void unindex_standby(PairId pair_id);

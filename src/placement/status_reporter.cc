@@ -89,6 +89,8 @@ const char* get_purpose_name(const Task& task) {
     case MoveReason::kMakeRoom:
     case MoveReason::kGatherSpare:
       return "make_room";
+    case MoveReason::kNoController:
+      return "no_controller";
     case MoveReason::kSharedRack:
       return "shared_rack";
     case MoveReason::kSharedDomain:

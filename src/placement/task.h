@@ -24,8 +24,9 @@ enum class Priority : std::uint8_t {
 enum class MoveReason : std::uint8_t {
   kSlowServer,
   kMakeRoom,
-  kSharedRack,   // Both replicas are in one rack.
-  kSpreadGroup,  // It shares a server with another volume of its group.
+  kNoController,  // Off a node that the controller counts as down.
+  kSharedRack,    // Both replicas are in one rack.
+  kSpreadGroup,   // It shares a server with another volume of its group.
   kDrain,
   kReboot,         // Off a server in maintenance.
   kRelayed,        // The members' link has been down for long.
@@ -131,7 +132,7 @@ struct Demand {
   std::uint64_t standby_count = 0;
   std::uint64_t current_standby_count = 0;
   std::uint64_t stream_rate = 0;            // About what the streams' grants add up to.
-  std::uint64_t background_move_count = 0;  // Those that are ready and have started.
+  std::uint64_t background_move_count = 0;  // Those that are ready.
 
   void operator+=(const Demand& other) {
     backlog_bytes += other.backlog_bytes;
@@ -192,6 +193,8 @@ struct Task {
   std::uint64_t missing_bytes = 0;
   std::vector<Exclusion> exclusions;
   std::uint32_t failure_count = 0;
+  // Of a standby: since when its target, which reports, has not answered its source.
+  std::optional<Time> unreachable_since;
   Time retry_at;
   WaitReason retry_reason = WaitReason::kRetryDelay;  // How the last attempt ended.
 

@@ -366,7 +366,10 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
     assignment.initial_bytes = std::max(assignment.initial_bytes, assignment.remaining_bytes);
   }
   const bool has_answered = copy.is_listed() || assignment.remaining_bytes < previous_bytes;
-  if (has_answered) has_changed_ |= !std::exchange(assignment.has_target_answered, true);
+  if (has_answered) {
+    has_changed_ |= !std::exchange(assignment.has_target_answered, true);
+    task.unreachable_since.reset();
+  }
   if (std::exchange(assignment.is_cutting_over, is_cutting_over) != is_cutting_over ||
       (is_cutting_over && assignment.remaining_bytes != previous_bytes)) {
     update_task(task, now);
@@ -415,6 +418,7 @@ void TaskTracker::handle_copy_failure(Task& task, pb::CopyReport::State state, T
     task.retry_reason = WaitReason::kKeptCopy;
   if (state == pb::CopyReport::TARGET_UNREACHABLE) {
     task.retry_reason = WaitReason::kConnectionFailed;
+    if (task.is_standby() && !task.unreachable_since) task.unreachable_since = now;
     if (Survivor* survivor = task.find_survivor(assignment.source)) ++survivor->failure_count;
     if (!zone_.get_node(assignment.source).is_impaired) {
       ZoneMap::record_connection_failure(zone_.get_node(assignment.target), now);

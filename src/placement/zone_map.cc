@@ -135,6 +135,7 @@ void ZoneMap::apply_report(Node& node, const pb::NodeReport& report, Time now) {
   node.reported_peer_count = report.peer_count();
   node.has_no_lease = report.has_no_lease();
   node.is_down_at_controller &= node.has_no_lease;
+  if (!node.is_down_at_controller) node.controller_reached_at = now;
   if (!report.is_resigning()) {
     node.resigned_at.reset();
   } else if (!node.resigned_at) {
@@ -329,12 +330,17 @@ void ZoneMap::refresh_health(Time now, Duration receive_delay) {
     if (node.is_reporting) lease_majority += node.has_no_lease ? -1 : 1;
   }
   std::set<std::uint32_t> failed_servers;
+  std::set<std::uint32_t> cut_off_servers;
   for (Node& node : nodes_) {
     node.is_down_at_controller = node.has_no_lease && lease_majority >= 0;
+    if (!node.is_down_at_controller) node.controller_reached_at = now;
     derive_health(node, now);
+    if (node.is_reporting && (node.is_impaired || node.is_down_at_controller))
+      cut_off_servers.insert(node.server);
     if (node.is_impaired && !node.missed_pair_ids.empty()) failed_servers.insert(node.server);
   }
   is_failure_correlated_ = failed_servers.size() >= kCorrelatedServerCount;
+  are_many_servers_cut_off_ = cut_off_servers.size() >= kCorrelatedServerCount;
   slow_node_detector_.update_verdicts(nodes_, is_failure_correlated_, now);
   slow_free_bytes_ = 0;
   for (const Node& node : nodes_) {

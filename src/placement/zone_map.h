@@ -147,6 +147,8 @@ class ZoneMap {
   [[nodiscard]] bool has_all_inventories() const;
   // Whether volumes miss replicas on so many servers that the cause is probably shared.
   [[nodiscard]] bool is_failure_correlated() const { return is_failure_correlated_; }
+  // Likewise for the servers that report, but have lost most of their peers or the controller.
+  [[nodiscard]] bool are_many_servers_cut_off() const { return are_many_servers_cut_off_; }
 
  private:
   // What a node contributes to free_index_ and the totals.
@@ -202,6 +204,7 @@ class ZoneMap {
   double overcommit_ratio_ = 1;
   std::uint64_t bandwidth_ = 0;
   bool is_failure_correlated_ = false;
+  bool are_many_servers_cut_off_ = false;
   Duration receive_delay_{};
   std::vector<NodeState> node_states_;
   absl::btree_set<NodeIndex> changed_nodes_;

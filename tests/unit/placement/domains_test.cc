@@ -185,6 +185,21 @@ TEST_F(DomainsTest, FullZoneSpreadsOnceItIsLabeledWithOneMoveForEachPair) {
   EXPECT_EQ(count_cutovers(), shared_count);
 }
 
+TEST_F(DomainsTest, PairsSpreadWhileTheStreamsWantMoreThanTheirPartOfTheBudget) {
+  options_.is_thin = true;
+  options_.domain_count = 0;
+  auto& zone = create_zone();
+  create_volumes(150, 4 * kMiB, /*writes_per_second=*/10);
+  zone.run_for(seconds(20));
+  options_.settings.budget = {.is_fraction = false, .value = 16 * kMiB};
+  apply_settings();
+  for (std::size_t server = 0; server < options_.server_count; ++server)
+    zone.set_domain(server, "room-" + std::to_string(server / 2 % 3));
+  ASSERT_GT(count_shared_pairs(), 10);
+  EXPECT_TRUE(zone.run_until([&] { return count_shared_pairs() == 0; }, seconds(240)))
+      << count_shared_pairs();
+}
+
 TEST_F(DomainsTest, StandbysSpreadAFewAtATimeOnceTheZoneIsLabeled) {
   options_.domain_count = 0;
   options_.settings.standby_threshold_bytes = 1;

@@ -786,6 +786,21 @@ TEST_F(SharedRackTest, MirrorThatHasTakenOverIsTheSourceOfThePromotion) {
   EXPECT_TRUE(scheduler_.get_queue().find_task(kVolumeId)->is_assigned_to(1, 2));
 }
 
+TEST_F(SharedRackTest, MemberThatHasLostOnlyTheControllerIsReplacedAfterAHoldDown) {
+  reports_[1].set_has_no_lease(true);
+  run_for(seconds(25));
+  EXPECT_TRUE(scheduler_.get_queue().find_task(kVolumeId)->is_standby());
+  run_for(seconds(10));
+  const pb::Grants grants = scheduler_.issue_grants(0, 1, now_);
+  ASSERT_EQ(grants.copies_size(), 1);
+  EXPECT_EQ(grants.copies(0).purpose(), pb::CopyGrant::MOVE);
+  EXPECT_EQ(grants.copies(0).replaced_node_id(), 2);
+
+  reports_[1].set_has_no_lease(false);
+  run_for(seconds(15));
+  EXPECT_TRUE(scheduler_.get_queue().find_task(kVolumeId)->is_standby());
+}
+
 TEST_F(SharedRackTest, CancelsMoveOnceTheRacksDifferAgain) {
   restart_mirror_in_rack("rack-0");
   const pb::RecoveryStatus status = restart_mirror_in_rack("rack-1");
@@ -899,6 +914,38 @@ TEST_F(NodeHealthTest, ImpairedHolderThatTheSourceReachesIsUsedIfNoNodeHasSpace)
   degrade_volume(/*has_waiting_writer=*/true);
   EXPECT_EQ(find_target(), 3);
   EXPECT_TRUE(scheduler_.get_zone().get_node(3).is_impaired);
+}
+
+// Node 2 has a complete cached copy, and is in the domain of the survivor.
+class CachedCopyInSharedDomainTest : public NodeHealthTest {
+ protected:
+  void SetUp() override {
+    NodeHealthTest::SetUp();
+    for (NodeIndex index = 0; index < 4; ++index) {
+      descriptions_[index].set_domain(index % 2 == 0 ? "room-1" : "room-2");
+      scheduler_.add_node(descriptions_[index]);
+    }
+    pb::CachedCopyReport& copy = *reports_[2].mutable_inventory()->add_cached_copies();
+    copy.set_volume_id(kVolumeId);
+    copy.set_stored_bytes(kGiB);
+    copy.set_watermark(1);
+    stop_node(1);
+  }
+};
+
+TEST_F(CachedCopyInSharedDomainTest, IdleVolumeGoesToAnotherDomainUntilAWriterWaits) {
+  pb::ReplicaReport& replica = degrade_volume(/*has_waiting_writer=*/false);
+  run_for(seconds(4));
+  EXPECT_EQ(find_target(), 3);
+  replica.set_has_waiting_writer(true);
+  EXPECT_EQ(find_target(), 2);
+}
+
+TEST_F(CachedCopyInSharedDomainTest, IdleVolumeTakesItIfTheOtherSpaceIsReserved) {
+  for (auto& [index, report] : reports_) report.set_provisioned_bytes(kTiB - 2 * kGiB);
+  degrade_volume(/*has_waiting_writer=*/false);
+  run_for(seconds(4));
+  EXPECT_EQ(find_target(), 2);
 }
 
 TEST_F(NodeHealthTest, SlowMemberIsTheSourceRatherThanAHungOne) {

@@ -327,6 +327,22 @@ TEST_F(StreamingStandbyTest, IdleVolumesTakeTheirStandbysAfterAStormAtEightPerce
   EXPECT_EQ(zone.get_degraded_count(), 0);
 }
 
+TEST_F(StreamingStandbyTest, StandbyThatItsSourceCannotReachIsNotForecastAndIsReplaced) {
+  auto& zone = create_zone();
+  create_half_written_volumes(1, 16 * kGiB);
+  const PairId id(1);
+  const pb::RecoveryStatus initial = get_status(id);
+  const auto holder = std::ranges::find_if(
+      zone.get_servers(), [&](const auto& server) { return server.candidates.contains(id); });
+  zone.set_link_up(holder - zone.get_servers().begin(), false);
+  zone.run_for(seconds(50));
+  EXPECT_EQ(get_status(id).standby_server(), initial.standby_server());
+  EXPECT_GT(get_status(id).expected_stall_seconds(), initial.expected_stall_seconds() + 5);
+  zone.run_for(seconds(70));
+  EXPECT_NE(get_status(id).standby_server(), initial.standby_server());
+  EXPECT_EQ(get_status(id).standby_state(), "current");
+}
+
 TEST_F(StreamingStandbyTest, StandInStartsNoStandbyAndNoMove) {
   options_.policy.is_stand_in = true;
   create_zone();
