@@ -94,6 +94,9 @@ def assign_load(
         idle_count = int((1 - parameters.writer_fraction) * len(volumes))
         for volume in generator.sample(volumes, idle_count):
             volume["weight"] = 0
+    # Standbys may replace every other lost member before a listing shows it to the check of P3.
+    for volume in [volume for volume in attachments if volume["id"] in unavailable_ids][:1]:
+        volume.pop("weight", None)
     for volume in attachments:
         if volume["group"] == "affected" and "weight" not in volume:
             volume["prefill_bytes"] = parameters.affected_fill_size or volume["prefill_bytes"]
