@@ -15,18 +15,12 @@ constexpr Duration kMinFillInterval = std::chrono::seconds(5);
 
 }  // namespace
 
-// Beyond the physical capacity, a disk takes new sizes only in proportion to its physical room.
 std::uint64_t SpaceAccount::compute_disk_free_bytes() const {
   const std::uint64_t used_bytes = get_used_bytes() + other_used_bytes_;
-  const std::uint64_t free_bytes = subtract_saturating(get_disk_capacity(), used_bytes);
-  if (!is_thin_provisioned()) return free_bytes;
-  const std::uint64_t room_bytes = get_provisioning_limit(
-      subtract_saturating(get_thin_room_bytes(), get_disk_capacity() / 100 * kSafeRoomPercent),
-      overcommit_ratio_);
-  const std::uint64_t reserved_bytes = used_bytes - provisioned_bytes_ - other_provisioned_bytes_;
-  return std::max(free_bytes,
-                  std::min(subtract_saturating(pool_node_count_ * capacity_bytes_, used_bytes),
-                           subtract_saturating(room_bytes, reserved_bytes)));
+  if (!is_thin_provisioned()) return subtract_saturating(get_disk_capacity(), used_bytes);
+  const DiskUsage usage{get_disk_capacity(), overcommit_ratio_,
+                        provisioned_bytes_ + other_provisioned_bytes_, get_thin_room_bytes()};
+  return usage.compute_free_bytes(used_bytes - usage.provisioned_bytes);
 }
 
 bool SpaceAccount::can_store(std::uint64_t size_bytes, std::uint64_t stored_bytes,

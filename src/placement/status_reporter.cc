@@ -386,6 +386,8 @@ void StatusReporter::describe_task(const Task& task, pb::RecoveryEntry& entry, T
   entry.set_tenant(zone.get_tenants().get_name(task.tenant));
   entry.set_purpose(get_purpose_name(task));
   entry.set_has_waiting_writer(task.get_writer_waiting_since().has_value());
+  if (entry.has_waiting_writer() && zone.get_node(get_source(task)).space.can_overcommit())
+    entry.set_thin_bytes(get_thin_bytes(task.size_bytes, task.stored_bytes));
   entry.set_remaining_bytes(task.get_remaining_bytes());
   entry.set_bytes_per_second(get_rate(task));
   entry.set_is_active(entry.bytes_per_second() > 0);

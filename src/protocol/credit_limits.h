@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "common/saturating.h"
 #include "common/types.h"
 
 namespace bulkhead {
@@ -30,5 +31,24 @@ constexpr std::uint64_t get_provisioning_limit(std::uint64_t capacity_bytes, dou
 inline constexpr std::uint64_t kReclaimRoomPercent = 25;
 inline constexpr std::uint64_t kSafeRoomPercent = 10;
 inline constexpr std::uint64_t kLowRoomPercent = 5;
+
+struct DiskUsage {
+  std::uint64_t capacity_bytes = 0;
+  double overcommit_ratio = 1;
+  std::uint64_t provisioned_bytes = 0;
+  std::uint64_t room_bytes = 0;
+
+  // The sizes that the disk admits besides `promised_bytes`. Beyond its capacity, that is in
+  // proportion to its physical room.
+  [[nodiscard]] constexpr std::uint64_t compute_free_bytes(std::uint64_t promised_bytes = 0) const {
+    const std::uint64_t limit =
+        std::min(get_provisioning_limit(capacity_bytes, overcommit_ratio),
+                 provisioned_bytes +
+                     get_provisioning_limit(
+                         subtract_saturating(room_bytes, capacity_bytes / 100 * kSafeRoomPercent),
+                         overcommit_ratio));
+    return subtract_saturating(std::max(capacity_bytes, limit), provisioned_bytes + promised_bytes);
+  }
+};
 
 }  // namespace bulkhead

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "protocol/membership.pb.h"
 #include "replication/replica_table.h"
@@ -18,15 +19,22 @@ class SpaceReporter {
   void fill_heartbeat(pb::Heartbeat& heartbeat);
 
  private:
-  using ExtraBytes = std::map<PairId, std::int64_t>;  // See SpaceReport.Member. None is 0.
+  // See SpaceReport.Member.
+  struct MemberSpace {
+    std::int64_t extra_bytes = 0;
+    std::optional<std::uint64_t> physical_bytes;
 
-  void add_changed_members(ExtraBytes extra_bytes, pb::SpaceReport& report);
+    bool operator==(const MemberSpace&) const = default;
+  };
+  using MemberSpaces = std::map<PairId, MemberSpace>;  // None has the default value.
+
+  void add_changed_members(MemberSpaces spaces, pb::SpaceReport& report);
 
   Runtime& runtime_;
   Store& store_;
   ReplicaTable& replicas_;
   const SnapshotSpace& space_;
-  ExtraBytes sent_extra_bytes_;
+  MemberSpaces sent_spaces_;
   Time next_report_at_ = Time::min();
 };
 

@@ -23,6 +23,9 @@ class NodeSpaceTable {
     std::uint64_t lacking_bytes = 0;           // For a waiting write, or for a disk that is low.
     std::uint64_t committed_bytes = 0;
     double overcommit_ratio = 1;
+    std::optional<bool> is_physically_limited;  // See SpaceReport.
+    // What those purges would free in physical space beyond the sizes. It is usually negative.
+    std::int64_t extra_physical_bytes = 0;
   };
 
   explicit NodeSpaceTable(const VolumeTable& volumes) : volumes_(volumes) {}
@@ -37,11 +40,16 @@ class NodeSpaceTable {
   // What purging only this pair would free on its member `node_id`.
   [[nodiscard]] std::uint64_t get_releasable_bytes(const pb::VolumeRecord& pair,
                                                    NodeId node_id) const;
+  // The same in physical space. Without a report, that is the same figure.
+  [[nodiscard]] std::uint64_t get_physical_bytes(const pb::VolumeRecord& pair,
+                                                 NodeId node_id) const;
 
  private:
   enum class PairState { kLive, kSoftDeleted, kPurged };
   struct Member {
     std::int64_t extra_bytes = 0;  // See SpaceReport.Member.
+    std::optional<std::uint64_t> physical_bytes;
+    std::int64_t extra_physical_bytes = 0;  // Beyond its size.
     PairState state = PairState::kLive;
   };
   struct Node {
@@ -50,12 +58,15 @@ class NodeSpaceTable {
     // Sums of `extra_bytes`.
     std::int64_t soft_deleted_bytes = 0;
     std::int64_t purged_bytes = 0;
+    std::int64_t extra_physical_bytes = 0;  // Of the soft-deleted members.
+    std::int64_t purged_physical_bytes = 0;
   };
 
-  void set_member(VolumeId id, NodeId node_id, Member& member, std::int64_t extra_bytes);
+  void set_member(VolumeId id, NodeId node_id, Member& member, std::int64_t extra_bytes,
+                  std::optional<std::uint64_t> physical_bytes);
 
   const VolumeTable& volumes_;
-  absl::btree_map<std::pair<VolumeId, NodeId>, Member> members_;  // Those with extra bytes.
+  absl::btree_map<std::pair<VolumeId, NodeId>, Member> members_;  // Those with any figure.
   absl::flat_hash_map<NodeId, Node> nodes_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "common/saturating.h"
 #include "controller/space/space_ledger.h"
 #include "controller/volumes/kept_copies.h"
 #include "controller/volumes/segment_rules.h"
@@ -25,30 +26,58 @@ PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<NodeId>& node
   }
 }
 
+std::uint64_t PurgeSelector::Disk::compute_free_sizes(std::uint64_t provisioned_bytes,
+                                                      std::uint64_t physical_bytes) const {
+  DiskUsage purged = usage;
+  purged.provisioned_bytes = subtract_saturating(usage.provisioned_bytes, provisioned_bytes);
+  purged.room_bytes += physical_bytes;
+  return purged.compute_free_bytes();
+}
+
 void PurgeSelector::add_disk(const NodeState& node, bool takes_replicas) {
   const pb::NodeDescription& description = node.record.description();
   Disk& disk = disks_.emplace_back(Disk{list_pool_ids(node.get_id(), description),
                                         node.get_member().server_name(), description.rack(),
                                         takes_replicas});
   std::uint64_t reserved_bytes = 0;
+  std::uint64_t committed_bytes = 0;
   std::int64_t purgeable_bytes = 0;
+  std::int64_t purgeable_room_bytes = 0;
   for (const NodeId id : disk.node_ids) {
     disk_indexes_[id] = disks_.size() - 1;
     const VolumeTable::NodeUsage& usage = zone_->volumes.get_node_usage(id);
     const auto space = zone_->snapshot_usages.get_node_spaces().get_node_space(id);
     disk.is_reported &= space.unrecorded_bytes.has_value();
+    disk.reports_room &= space.is_physically_limited.has_value();
+    disk.is_physically_limited |= space.is_physically_limited.value_or(false);
+    committed_bytes += space.committed_bytes;
     reserved_bytes += usage.allocated_bytes + space.unrecorded_bytes.value_or(0);
     if (usage.soft_deleted_pairs.empty()) continue;
     disk.deleted_pair_count += usage.soft_deleted_pairs.size();
     purgeable_bytes +=
         static_cast<std::int64_t>(usage.soft_deleted_bytes) + space.extra_purgeable_bytes;
+    purgeable_room_bytes +=
+        static_cast<std::int64_t>(usage.soft_deleted_bytes) + space.extra_physical_bytes;
     disk.shared_bytes += space.shared_purgeable_bytes;
   }
-  disk.purgeable_bytes = std::max<std::int64_t>(purgeable_bytes, 0);
-  const std::uint64_t capacity = compute_disk_limit(*zone_, node);
-  disk.capacity_bytes = capacity;
-  if (takes_replicas) capacity_bytes_ += capacity;
-  set_free_bytes(disk, capacity - std::min(capacity, reserved_bytes));
+  const std::uint64_t physical_capacity = disk.node_ids.size() * description.capacity_bytes();
+  disk.usage = {
+      physical_capacity,
+      zone_->snapshot_usages.get_node_spaces().get_node_space(node.get_id()).overcommit_ratio,
+      reserved_bytes, subtract_saturating(physical_capacity, committed_bytes)};
+  disk.releasable_bytes = std::max<std::int64_t>(purgeable_bytes, 0);
+  disk.room.free_bytes = disk.usage.room_bytes;
+  disk.room.purgeable_bytes = std::max<std::int64_t>(purgeable_room_bytes, 0);
+  disk.capacity_bytes = compute_disk_limit(*zone_, node);
+  if (takes_replicas) capacity_bytes_ += disk.capacity_bytes;
+  set_free_bytes(disk, disk.reports_room
+                           ? disk.compute_free_sizes(0, 0)
+                           : subtract_saturating(disk.capacity_bytes, reserved_bytes));
+  disk.sizes.purgeable_bytes =
+      disk.reports_room
+          ? disk.compute_free_sizes(disk.releasable_bytes, disk.room.purgeable_bytes) -
+                disk.sizes.free_bytes
+          : disk.releasable_bytes;
 }
 
 PurgeSelector::Disk* PurgeSelector::find_disk(NodeId node_id) {
@@ -57,8 +86,8 @@ PurgeSelector::Disk* PurgeSelector::find_disk(NodeId node_id) {
 }
 
 void PurgeSelector::set_free_bytes(Disk& disk, std::uint64_t byte_count) {
-  if (disk.takes_replicas) free_bytes_ += byte_count - disk.free_bytes;
-  disk.free_bytes = byte_count;
+  if (disk.takes_replicas) free_bytes_ += byte_count - disk.sizes.free_bytes;
+  disk.sizes.free_bytes = byte_count;
 }
 
 void PurgeSelector::set_volume(const pb::VolumeRecord& volume) {
@@ -112,7 +141,7 @@ bool PurgeSelector::is_target(const Disk& disk,
 
 void PurgeSelector::add_reservation(NodeId node_id, std::uint64_t size_bytes) {
   if (Disk* disk = find_disk(node_id))
-    set_free_bytes(*disk, disk->free_bytes - std::min(disk->free_bytes, size_bytes));
+    set_free_bytes(*disk, disk->sizes.free_bytes - std::min(disk->sizes.free_bytes, size_bytes));
 }
 
 void PurgeSelector::limit_free_space(const pb::RecoveryStatus& status, bool counts_reservations) {
@@ -121,7 +150,7 @@ void PurgeSelector::limit_free_space(const pb::RecoveryStatus& status, bool coun
   for (int index = 0; index < std::min(status.target_node_ids_size(), limits.size()); ++index) {
     Disk* disk = find_disk(NodeId(status.target_node_ids(index)));
     if (disk != nullptr && (counts_reservations || !disk->is_reported))
-      set_free_bytes(*disk, std::min(disk->free_bytes, limits[index]));
+      set_free_bytes(*disk, std::min(disk->sizes.free_bytes, limits[index]));
   }
 }
 
@@ -151,15 +180,30 @@ bool PurgeSelector::add_copy(VolumeId pair_id, std::uint64_t size_bytes,
          add_replicas(1, size_bytes, source_racks);
 }
 
+bool PurgeSelector::add_thin_copy(std::uint64_t room_bytes,
+                                  const std::set<std::string_view>& source_racks) {
+  Disk* best = nullptr;
+  for (Disk& disk : disks_) {
+    if (disk.takes_replicas && disk.reports_room && !source_racks.contains(disk.rack) &&
+        disk.room.get_attainable_bytes() >= room_bytes &&
+        (best == nullptr || disk.room.free_bytes > best->room.free_bytes)) {
+      best = &disk;
+    }
+  }
+  if (best == nullptr || !select_on_disk(*best, best->room, room_bytes)) return false;
+  best->room.free_bytes -= room_bytes;
+  return true;
+}
+
 void PurgeSelector::add_deleted_copy(VolumeId volume_id, std::uint64_t size_bytes,
                                      const std::set<std::string_view>& source_racks) {
   if (selected_ids_.contains(volume_id)) return;
   bool has_target = false;
   for (Disk& disk : disks_) {
     if (!disk.takes_replicas || source_racks.contains(disk.rack)) continue;
-    if (is_target(disk, source_racks) && disk.free_bytes >= size_bytes &&
+    if (is_target(disk, source_racks) && disk.sizes.free_bytes >= size_bytes &&
         free_bytes_ >= size_bytes + get_capacity_share(kWriterReserve))
-      return set_free_bytes(disk, disk.free_bytes - size_bytes);
+      return set_free_bytes(disk, disk.sizes.free_bytes - size_bytes);
     has_target = true;
   }
   if (has_target && can_purge(*zone_->volumes.find(volume_id)))
@@ -208,7 +252,7 @@ bool PurgeSelector::fit_any_layout(std::uint64_t pair_count, std::size_t replica
     Disk* expandable_disk = nullptr;  // Purges can give it another slot.
   };
   const auto count_slots = [&](const Disk& disk, std::uint64_t freed_bytes) {
-    return (disk.free_bytes + disk.new_pair_bytes + freed_bytes) / max_replica_bytes_;
+    return (disk.sizes.free_bytes + disk.new_pair_bytes + freed_bytes) / max_replica_bytes_;
   };
   while (true) {
     std::map<std::string_view, Rack> racks_by_name;
@@ -216,7 +260,7 @@ bool PurgeSelector::fit_any_layout(std::uint64_t pair_count, std::size_t replica
       if (!is_target(disk, {}) || deleted_spread_volumes_.contains(disk.server_name)) continue;
       Rack& rack = racks_by_name[disk.rack];
       rack.slot_count += count_slots(disk, 0);
-      if (count_slots(disk, disk.purgeable_bytes) > count_slots(disk, 0))
+      if (count_slots(disk, disk.sizes.purgeable_bytes) > count_slots(disk, 0))
         rack.expandable_disk = &disk;
     }
     if (racks_by_name.size() < replica_count) return false;
@@ -234,8 +278,9 @@ bool PurgeSelector::fit_any_layout(std::uint64_t pair_count, std::size_t replica
         return true;
       if (disk == nullptr) disk = rack.expandable_disk;
     }
-    if (disk == nullptr || !select_on_disk(*disk, (count_slots(*disk, 0) + 1) * max_replica_bytes_ -
-                                                      disk->new_pair_bytes)) {
+    if (disk == nullptr ||
+        !select_on_disk(*disk, disk->sizes,
+                        (count_slots(*disk, 0) + 1) * max_replica_bytes_ - disk->new_pair_bytes)) {
       return false;
     }
   }
@@ -251,7 +296,7 @@ bool PurgeSelector::grow_pair(VolumeId pair_id, std::array<NodeId, 2> node_ids,
   if (disks[0] == nullptr || disks[1] == nullptr) return false;
   std::set<std::string_view> used_racks{disks[0]->rack, disks[1]->rack};
   for (Disk* disk : disks) {
-    if (disk->free_bytes + disk->purgeable_bytes >= added_bytes) {
+    if (disk->sizes.get_attainable_bytes() >= added_bytes) {
       if (!grow_replica(*disk, added_bytes)) return false;
       continue;
     }
@@ -277,19 +322,19 @@ PurgeSelector::Disk* PurgeSelector::add_replica(
   if (prefers_large_racks_) {
     for (const Disk& disk : disks_) {
       if (const auto size = get_size(disk); size && is_target(disk, used_racks))
-        slot_counts[disk.rack] += (disk.free_bytes + disk.purgeable_bytes) / *size;
+        slot_counts[disk.rack] += (disk.sizes.get_attainable_bytes()) / *size;
     }
   }
   const auto get_rank = [&](const Disk& disk) {
     return std::tuple(prefers_large_racks_ ? slot_counts[disk.rack] : 0,
-                      !deleted_spread_volumes_.contains(disk.server_name), disk.free_bytes);
+                      !deleted_spread_volumes_.contains(disk.server_name), disk.sizes.free_bytes);
   };
   Disk* best = nullptr;
   std::uint64_t size_bytes = 0;
   for (Disk& disk : disks_) {
     if (best != nullptr && get_rank(disk) <= get_rank(*best)) continue;
     const std::optional<std::uint64_t> size = get_size(disk);
-    if (size && disk.free_bytes + disk.purgeable_bytes >= *size && is_target(disk, used_racks)) {
+    if (size && disk.sizes.get_attainable_bytes() >= *size && is_target(disk, used_racks)) {
       best = &disk;
       size_bytes = *size;
     }
@@ -307,40 +352,42 @@ PurgeSelector::Disk* PurgeSelector::add_replica(
 }
 
 bool PurgeSelector::grow_replica(Disk& disk, std::uint64_t added_bytes) {
-  if (!select_on_disk(disk, added_bytes)) return false;
-  set_free_bytes(disk, disk.free_bytes - added_bytes);
+  if (!select_on_disk(disk, disk.sizes, added_bytes)) return false;
+  set_free_bytes(disk, disk.sizes.free_bytes - added_bytes);
   return true;
 }
 
 bool PurgeSelector::release_bytes(NodeId node_id, std::uint64_t byte_count) {
   Disk* disk = find_disk(node_id);
   if (disk == nullptr) return false;
+  const Account& account = disk->get_limiting_account();
   // An earlier call may have selected volumes on this disk.
-  const std::uint64_t missing_bytes = byte_count - std::min(byte_count, disk->purged_bytes);
-  return missing_bytes <= disk->purgeable_bytes &&
-         select_on_disk(*disk, disk->free_bytes + missing_bytes);
+  const std::uint64_t missing_bytes = subtract_saturating(byte_count, account.purged_bytes);
+  return select_on_disk(*disk, account, account.free_bytes + missing_bytes);
 }
 
 bool PurgeSelector::keep_free(NodeId node_id, std::uint64_t percent, std::uint64_t byte_count) {
   Disk* disk = find_disk(node_id);
   if (disk == nullptr) return false;
-  const std::uint64_t free_bytes = disk->capacity_bytes / 100 * percent + byte_count;
-  return free_bytes <= disk->free_bytes + disk->purgeable_bytes &&
-         select_on_disk(*disk, free_bytes);
+  const std::uint64_t capacity =
+      disk->is_physically_limited ? disk->usage.capacity_bytes : disk->capacity_bytes;
+  return select_on_disk(*disk, disk->get_limiting_account(), capacity / 100 * percent + byte_count);
 }
 
 std::uint64_t PurgeSelector::get_purgeable_bytes(NodeId node_id) const {
-  const Disk& disk = disks_[disk_indexes_.at(node_id)];
-  return disk.purged_bytes + disk.purgeable_bytes;
+  const Account& account = disks_[disk_indexes_.at(node_id)].get_limiting_account();
+  return account.purged_bytes + account.purgeable_bytes;
 }
 
 bool PurgeSelector::lacks_space(NodeId node_id, std::uint64_t byte_count) const {
   const auto index = disk_indexes_.find(node_id);
-  return index != disk_indexes_.end() && disks_[index->second].free_bytes < byte_count;
+  return index != disk_indexes_.end() &&
+         disks_[index->second].get_limiting_account().free_bytes < byte_count;
 }
 
-bool PurgeSelector::select_on_disk(Disk& disk, std::uint64_t free_bytes) {
-  const auto has_space = [&] { return disk.free_bytes >= free_bytes; };
+bool PurgeSelector::select_on_disk(Disk& disk, const Account& account, std::uint64_t free_bytes) {
+  const auto has_space = [&] { return account.free_bytes >= free_bytes; };
+  if (account.get_attainable_bytes() < free_bytes) return false;
   if (has_space()) return true;
   VolumeTable::DeletionOrder pairs;
   for (const NodeId id : disk.node_ids) {
@@ -356,7 +403,8 @@ bool PurgeSelector::select_on_disk(Disk& disk, std::uint64_t free_bytes) {
 bool PurgeSelector::keep_reserve(double share, std::uint64_t demand_bytes) {
   const std::uint64_t reserve = get_capacity_share(share) + demand_bytes;
   std::uint64_t purgeable_bytes = 0;
-  for (const Disk& disk : disks_) purgeable_bytes += disk.takes_replicas ? disk.purgeable_bytes : 0;
+  for (const Disk& disk : disks_)
+    purgeable_bytes += disk.takes_replicas ? disk.sizes.purgeable_bytes : 0;
   if (free_bytes_ + purgeable_bytes < reserve) return false;
   select_until(zone_->volumes.get_soft_deleted_volumes(), &Disk::takes_replicas,
                [&] { return free_bytes_ >= reserve; });
@@ -392,7 +440,7 @@ void PurgeSelector::select_volume(VolumeId id, absl::FunctionRef<bool(const Disk
   const pb::VolumeRecord* volume = zone_->volumes.find(id);
   if (volume == nullptr || !can_purge(*volume) || selected_ids_.contains(id)) return;
   const auto is_useful = [&](const Release& release) {
-    return is_lacking(*release.first) && release.second + release.first->shared_bytes > 0;
+    return is_lacking(*release.disk) && release.provisioned_bytes + release.disk->shared_bytes > 0;
   };
   if (std::ranges::any_of(list_releases(*volume), is_useful)) add_to_selection(*volume);
 }
@@ -402,8 +450,9 @@ std::vector<PurgeSelector::Release> PurgeSelector::list_releases(const pb::Volum
   for (const pb::VolumeRecord* pair : list_pairs(zone_->volumes, volume)) {
     for (const NodeId node_id : {NodeId(pair->primary_node_id()), NodeId(pair->mirror_node_id())}) {
       if (Disk* disk = find_disk(node_id)) {
-        releases.emplace_back(
-            disk, zone_->snapshot_usages.get_node_spaces().get_releasable_bytes(*pair, node_id));
+        const NodeSpaceTable& spaces = zone_->snapshot_usages.get_node_spaces();
+        releases.push_back({disk, spaces.get_releasable_bytes(*pair, node_id),
+                            spaces.get_physical_bytes(*pair, node_id)});
       }
     }
   }
@@ -412,13 +461,23 @@ std::vector<PurgeSelector::Release> PurgeSelector::list_releases(const pb::Volum
 
 void PurgeSelector::add_to_selection(const pb::VolumeRecord& volume) {
   selected_ids_.insert(VolumeId(volume.volume_id()));
-  for (const auto& [disk, releasable_bytes] : list_releases(volume)) {
-    const std::uint64_t byte_count = --disk->deleted_pair_count == 0
-                                         ? disk->purgeable_bytes
-                                         : std::min(releasable_bytes, disk->purgeable_bytes);
-    disk->purgeable_bytes -= byte_count;
-    disk->purged_bytes += byte_count;
-    set_free_bytes(*disk, disk->free_bytes + byte_count);
+  for (auto [disk, provisioned_bytes, physical_bytes] : list_releases(volume)) {
+    const bool is_last = --disk->deleted_pair_count == 0;
+    if (is_last || provisioned_bytes > disk->releasable_bytes)
+      provisioned_bytes = disk->releasable_bytes;
+    if (is_last || physical_bytes > disk->room.purgeable_bytes)
+      physical_bytes = disk->room.purgeable_bytes;
+    const std::uint64_t size_bytes =
+        disk->reports_room ? disk->compute_free_sizes(provisioned_bytes, physical_bytes) -
+                                 disk->compute_free_sizes(0, 0)
+                           : provisioned_bytes;
+    disk->releasable_bytes -= provisioned_bytes;
+    disk->usage.provisioned_bytes =
+        subtract_saturating(disk->usage.provisioned_bytes, provisioned_bytes);
+    disk->usage.room_bytes += physical_bytes;
+    disk->room.purge_bytes(physical_bytes);
+    disk->sizes.purge_bytes(size_bytes);
+    if (disk->takes_replicas) free_bytes_ += size_bytes;
   }
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "controller/state/zone_state.h"
+#include "protocol/credit_limits.h"
 #include "protocol/placement.pb.h"
 
 namespace bulkhead {
@@ -51,6 +52,8 @@ class PurgeSelector {
   // One replica outside `source_racks`, on a node that keeps no copy of `pair_id` if there is one.
   bool add_copy(VolumeId pair_id, std::uint64_t size_bytes,
                 const std::set<std::string_view>& source_racks);
+  // Likewise, for a copy that needs only `room_bytes` of physical space.
+  bool add_thin_copy(std::uint64_t room_bytes, const std::set<std::string_view>& source_racks);
   // For a copy of the soft-deleted volume itself: selects that volume if servers could take the
   // copy, and none outside its spread group has the room beside kWriterReserve.
   void add_deleted_copy(VolumeId volume_id, std::uint64_t size_bytes,
@@ -65,6 +68,7 @@ class PurgeSelector {
   // To `size_bytes`. A member whose node cannot have the room moves to another, with its snapshots.
   bool grow_pair(VolumeId pair_id, std::array<NodeId, 2> node_ids, std::uint64_t added_bytes,
                  std::uint64_t size_bytes);
+  // The next four count physical space on a disk that only that limits.
   // Makes the selection free this much on the node's disk, whatever that has free already.
   bool release_bytes(NodeId node_id, std::uint64_t byte_count);
   // Leaves `byte_count` bytes, and `percent` of its capacity besides, free on the node's disk.
@@ -80,6 +84,20 @@ class PurgeSelector {
   [[nodiscard]] const std::set<VolumeId>& get_selected_ids() const { return selected_ids_; }
 
  private:
+  struct Account {
+    std::uint64_t free_bytes = 0;
+    std::uint64_t purgeable_bytes = 0;
+    std::uint64_t purged_bytes = 0;  // By the selection.
+
+    [[nodiscard]] std::uint64_t get_attainable_bytes() const {
+      return free_bytes + purgeable_bytes;
+    }
+    void purge_bytes(std::uint64_t byte_count) {
+      free_bytes += byte_count;
+      purgeable_bytes -= byte_count;
+      purged_bytes += byte_count;
+    }
+  };
   // The shards of one space pool.
   struct Disk {
     std::vector<NodeId> node_ids;
@@ -87,16 +105,31 @@ class PurgeSelector {
     std::string_view rack;
     bool takes_replicas = false;
     bool is_reported = true;
+    bool reports_room = true;
+    bool is_physically_limited = false;
     std::uint64_t capacity_bytes = 0;
-    std::uint64_t free_bytes = 0;
-    std::uint64_t purgeable_bytes = 0;
+    Account sizes = {};    // What placement admits, which the room also limits in a thin zone.
+    Account room = {};     // Physical space.
+    DiskUsage usage = {};  // As reported, less the selection.
+    std::uint64_t releasable_bytes = 0;  // Of its provisioned bytes, by the other purges.
     std::uint64_t shared_bytes = 0;      // Of those, what is freed only by the last purge.
     std::size_t deleted_pair_count = 0;  // That are not selected.
-    std::uint64_t purged_bytes = 0;      // By the selection.
     std::uint64_t new_pair_bytes = 0;    // Taken by the new pairs of the current volume.
+
+    [[nodiscard]] const Account& get_limiting_account() const {
+      return is_physically_limited ? room : sizes;
+    }
+    // What placement would admit after purges that free this much.
+    [[nodiscard]] std::uint64_t compute_free_sizes(std::uint64_t provisioned_bytes,
+                                                   std::uint64_t physical_bytes) const;
   };
 
-  using Release = std::pair<Disk*, std::uint64_t>;  // The bytes that a purge frees on a disk.
+  // The bytes that a purge frees on a disk.
+  struct Release {
+    Disk* disk = nullptr;
+    std::uint64_t provisioned_bytes = 0;
+    std::uint64_t physical_bytes = 0;
+  };
   using SpreadGroups = std::multimap<std::string_view, const pb::VolumeRecord*>;
 
   const SpreadGroups& get_spread_groups(const std::string& tenant);
@@ -115,7 +148,7 @@ class PurgeSelector {
   Disk* add_replica(std::set<std::string_view>& used_racks,
                     absl::FunctionRef<std::optional<std::uint64_t>(const Disk&)> get_size);
   bool grow_replica(Disk& disk, std::uint64_t added_bytes);
-  bool select_on_disk(Disk& disk, std::uint64_t free_bytes);
+  bool select_on_disk(Disk& disk, const Account& account, std::uint64_t free_bytes);
   // Passes over the volumes that free nothing on a disk for which `is_lacking` holds.
   void select_until(const VolumeTable::DeletionOrder& pairs,
                     absl::FunctionRef<bool(const Disk&)> is_lacking,

@@ -359,6 +359,8 @@ void VolumePurger::select_for_copies(PurgeSelector& selector, bool is_for_delete
                            entry.degraded_seconds() < to_seconds(kMaxDegradedWait));
     if (can_wait && has_absent_target(*pair, size_bytes, source_racks)) continue;
     selector.set_volume(*volume);
+    if (entry.has_thin_bytes() && selector.add_thin_copy(entry.thin_bytes(), source_racks))
+      continue;
     // A copy that fits nowhere selects nothing.
     if (!is_for_deleted_volumes) {
       if (selector.add_copy(VolumeId(pair->volume_id()), size_bytes, source_racks) &&

@@ -78,6 +78,7 @@ void FakeNode::send_heartbeat() {
   heartbeat.set_applied_update_number(applied_update_number_);
   encode_health(health, heartbeat);
   heartbeat.set_is_stopped(is_stopped);
+  if (space_report) *heartbeat.mutable_space() = *space_report;
   heartbeat.set_client_address(is_behind_proxy ? "proxy" : link_.get_client_address());
   for (const VolumeId id : undersized_ids) heartbeat.add_undersized_volume_ids(id);
   for (const auto& [id, copy] : kept_copies) *heartbeat.add_kept_copies() = copy;

@@ -35,6 +35,7 @@ class FakeNode {
   std::map<VolumeId, pb::KeptCopy> kept_copies;
   std::map<VolumeId, pb::KeptCopy> older_copies;  // Each is listed after a discard.
   std::set<VolumeId> undersized_ids;
+  std::optional<pb::SpaceReport> space_report;
   std::set<NodeId> down_node_ids;
   std::map<NodeId, pb::AbsentNode> absent_peers;  // Of the updates.
   std::vector<VolumeId> deleted_volume_ids;

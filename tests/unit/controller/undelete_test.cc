@@ -143,5 +143,74 @@ TEST_F(UndeleteTest, CreateWaitsForReservationsAndPurgesOnlyForAReportedShortage
   EXPECT_FALSE(get_node(NodeId(1)).configs.contains(id));
 }
 
+// Nodes 1 and 2 have two deleted volumes that store 100 MiB each, and no disk has more room than
+// the test sets.
+class ThinPurgeTest : public ZoneTest {
+ protected:
+  void SetUp() override {
+    for (VolumeId& id : deleted_ids_) {
+      id = VolumeId(
+          call_for_volume("create_volume {name: 'v' size_bytes: 419430400}").config().volume_id());
+      call_for_volume(kSoftDelete);
+      world_.run_for(1s);
+    }
+  }
+  void report_space(double ratio, std::uint64_t provisioned_bytes, std::uint64_t room_bytes) {
+    const ZoneState& zone = get_leader().controller.get_term()->get_zone();
+    for (std::uint64_t id = 1; id <= 4; ++id) {
+      pb::SpaceReport& report = get_node(NodeId(id)).space_report.emplace();
+      report.set_overcommit_ratio(ratio);
+      report.set_is_physically_limited(ratio > 1);
+      report.set_committed_bytes(kGiB - room_bytes);
+      report.set_unrecorded_bytes(provisioned_bytes -
+                                  zone.volumes.get_node_usage(NodeId(id)).allocated_bytes);
+      for (const VolumeId deleted_id : deleted_ids_) {
+        pb::SpaceReport::Member& member = *report.add_changed_members();
+        member.set_volume_id(deleted_id);
+        member.set_physical_bytes(100 * kMiB);
+      }
+    }
+    world_.run_for(2s);
+  }
+  std::ptrdiff_t count_purged_volumes() {
+    return std::ranges::count_if(
+        deleted_ids_, [this](VolumeId id) { return !get_node(NodeId(1)).configs.contains(id); });
+  }
+
+  std::array<VolumeId, 2> deleted_ids_;
+};
+
+TEST_F(ThinPurgeTest, WaitingWritersRemirrorPurgesOnlyForItsData) {
+  const VolumeId id(
+      call_for_volume("create_volume {name: 'w' size_bytes: 209715200}").config().volume_id());
+  // The size would need both volumes' space.
+  report_space(1, kGiB + 400 * kMiB, 0);
+  pb::RecoveryEntry& entry = *recovery_status_.add_entries();
+  entry.set_volume_id(id);
+  entry.set_reason("no_space");
+  entry.set_purpose("remirror");
+  entry.set_thin_bytes(80 * kMiB);
+  world_.run_for(5s);
+  EXPECT_EQ(count_purged_volumes(), 1);
+}
+
+TEST_F(ThinPurgeTest, CreateThatLacksRoomPurgesIfThatMakesItFit) {
+  report_space(2, 2 * kGiB - 512 * kMiB, 100 * kMiB);
+  placement_status_ = absl::ResourceExhaustedError("the zone is full");
+  EXPECT_EQ(get_code("create_volume {name: 'x' size_bytes: 471859200}"),
+            StatusCode::kResourceExhausted);
+  EXPECT_EQ(count_purged_volumes(), 0);
+  start_call("create_volume {name: 'y' size_bytes: 4096}");
+  world_.run_for(2s);
+  EXPECT_GT(count_purged_volumes(), 0);
+}
+
+TEST_F(ThinPurgeTest, WaitingWritePurgesNothingUnlessTheStoredBytesSuffice) {
+  report_space(2, kGiB, 0);
+  get_node(NodeId(1)).space_report->set_lacking_bytes(300 * kMiB);
+  world_.run_for(5s);
+  EXPECT_EQ(count_purged_volumes(), 0);
+}
+
 }  // namespace
 }  // namespace bulkhead

@@ -377,6 +377,16 @@ TEST_F(StreamingStandbyTest, StormEvictsNoStandbyOfAnUntouchedVolume) {
   EXPECT_EQ(std::ranges::count_if(ids, [&](PairId id) { return list_holders(id).empty(); }), 0);
 }
 
+TEST_F(StreamingStandbyTest, ReservedStandbyIsThinInAThinZone) {
+  options_.settings.overcommit_ratio = 4;
+  auto& zone = create_zone();
+  zone.run_for(seconds(2));
+  const PairId id = create_volume(8 * kGiB, pb::PlacementRules::RESERVED).value();
+  const auto& copies = zone.get_servers()[get_primary(id)].copies;
+  ASSERT_TRUE(zone.run_until([&] { return copies.contains(id); }, seconds(10)));
+  EXPECT_TRUE(copies.at(id).may_overcommit);
+}
+
 TEST_F(StreamingStandbyTest, FullyProvisionedDiskGetsNoStandby) {
   options_.server_capacity = 10 * kGiB;
   auto& zone = create_zone();
