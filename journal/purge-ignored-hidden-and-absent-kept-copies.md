@@ -10,7 +10,7 @@ the pairs of which it has kept writes, so every later leader knows them. An entr
 
 Listing the hidden copies as entries of their own was rejected: every promotion from such a server would have needed a selector.
 
-**Limit.** The controller knows only of copies that a server has reported. A server that has been down since it left the pair has reported none.
+**Limit.** The controller knows only of copies that a server has reported. A server that has been down since it left the pair has reported none, [which was fixed later](purge-ignored-a-copy-that-was-never-reported.md).
 
 **Tests.** `KeptCopiesTest.HiddenCopyPreventsAnAutomaticPurge`, `KeptCopiesTest.CopyOnAServerThatIsDownPreventsAnAutomaticPurgeInTheNextTerm` and `KeptCopiesTest.DiscardAllowsAnAutomaticPurgeAgain`.
 

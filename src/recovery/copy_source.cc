@@ -187,6 +187,7 @@ std::optional<pb::Proposal> CopySource::get_proposal() const {
   proposal.set_volume_id(pair_id_);
   proposal.set_epoch(sealed_epoch_);
   proposal.set_candidate_node_id(get_target_node_id());
+  proposal.set_lacks_proof(find_replica()->get_integrity() != Integrity::kProven);
   // See VolumeConfig.retained_node_id.
   proposal.set_retains_removed_member(!sender_->get_bad_blocks().empty() ||
                                       find_replica()->get_bad_block_count() > 0);

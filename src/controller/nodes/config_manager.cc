@@ -344,6 +344,7 @@ void ConfigManager::commit_cutover(const pb::VolumeRecord& current, NodeId sourc
     record.set_retained_node_id(removed_id);
   }
   record_removed_member(zone_, removed_id, record);
+  if (proposal.lacks_proof()) record_unproven_member(removed_id, record);
   pb::Event event =
       make_replacement_event(zone_, pb::Event::COPY, current, candidate_id, removed_id);
   // A short copy can end before the failure detector's verdict, and before any failover.

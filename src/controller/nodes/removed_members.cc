@@ -1,5 +1,6 @@
 #include "controller/nodes/removed_members.h"
 
+#include <algorithm>
 #include <set>
 #include <string>
 
@@ -53,6 +54,20 @@ void record_removed_member(const ZoneState& zone, NodeId removed_id, pb::VolumeR
   if (ids.size() == kMaxRemovedNodeCount) ids.erase(ids.begin());
   ids.push_back(removed_id);
   pair.mutable_removed_node_ids()->Assign(ids.begin(), ids.end());
+}
+
+void record_unproven_member(NodeId id, pb::VolumeRecord& pair) {
+  auto& ids = *pair.mutable_unproven_node_ids();
+  if (std::ranges::count(ids, std::uint64_t{id}) > 0) return;
+  if (std::ssize(ids) == static_cast<std::ptrdiff_t>(kMaxRemovedNodeCount)) ids.erase(ids.begin());
+  ids.Add(id);
+}
+
+bool has_absent_unproven_member(const ZoneState& zone, const pb::VolumeRecord& pair) {
+  return std::ranges::any_of(pair.unproven_node_ids(), [&](std::uint64_t id) {
+    const NodeState* node = zone.nodes.find(NodeId(id));
+    return node != nullptr && !node->is_up() && !node->record.is_replaced();
+  });
 }
 
 void add_absent_former_members(const ZoneState& zone, VolumeId first_id, VolumeId end_id,

@@ -17,8 +17,12 @@ inline constexpr NodeId kUnknownNodeId{};
 std::vector<NodeId> list_possible_holder_ids(const ZoneState& zone, const pb::VolumeRecord& pair);
 // For a cutover. `pair` has its new members.
 void record_removed_member(const ZoneState& zone, NodeId removed_id, pb::VolumeRecord& pair);
-// Names the servers of those that are away, for the pairs in [first_id, end_id) with bad blocks.
-// The name for kUnknownNodeId is empty.
+// For a member that may hold writes which its successors lack.
+void record_unproven_member(NodeId id, pb::VolumeRecord& pair);
+// Whether such a member of `pair` is away, and so cannot report a kept copy.
+bool has_absent_unproven_member(const ZoneState& zone, const pb::VolumeRecord& pair);
+// Names the servers of the possible holders that are away, for the pairs in [first_id, end_id) with
+// bad blocks. The name for kUnknownNodeId is empty.
 void add_absent_former_members(const ZoneState& zone, VolumeId first_id, VolumeId end_id,
                                pb::Volume& volume);
 

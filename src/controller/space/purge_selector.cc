@@ -432,6 +432,7 @@ bool PurgeSelector::can_purge(const pb::VolumeRecord& volume) {
       !zone_->has_reported(volume.mirror_node_id())) {
     return false;
   }
+  if (may_have_unreported_writes(*zone_, volume)) return false;
   if (!kept_ids_) kept_ids_ = list_volumes_with_kept_writes(*zone_);
   return !kept_ids_->contains(VolumeId(volume.volume_id()));
 }

@@ -105,6 +105,7 @@ void VolumePurger::purge_volumes(const std::set<VolumeId>& ids, const char* reas
     configs_.run_when_idle(id, [this, id, reason, count_down = purges.add_callback()]() mutable {
       const pb::VolumeRecord* current = zone_.volumes.find(id);
       if (current == nullptr || !is_purgeable(*current)) return count_down();
+      if (may_have_unreported_writes(zone_, *current)) return count_down();
       spdlog::info("purging deleted volume {}: {}", format_volume_id(id), reason);
       pb::VolumeRecord record = *current;
       record.set_is_deleted(true);
@@ -222,7 +223,8 @@ void VolumePurger::purge_expired_volumes() {
         ids.size() == kMaxExpiriesPerScan)
       break;
     if (is_purgeable(*zone_.volumes.find(id)) && !configs_.is_changing(id) &&
-        !kept_ids.contains(id) && zone_.have_members_reported(*zone_.volumes.find(id)))
+        !kept_ids.contains(id) && !may_have_unreported_writes(zone_, *zone_.volumes.find(id)) &&
+        zone_.have_members_reported(*zone_.volumes.find(id)))
       ids.insert(id);
   }
   purge_volumes(ids, "it has expired", [] {});

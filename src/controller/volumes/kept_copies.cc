@@ -127,6 +127,12 @@ std::set<VolumeId> list_volumes_with_kept_writes(const ZoneState& zone) {
   return ids;
 }
 
+bool may_have_unreported_writes(const ZoneState& zone, const pb::VolumeRecord& volume) {
+  return std::ranges::any_of(list_pairs(zone.volumes, volume), [&](const pb::VolumeRecord* pair) {
+    return has_absent_unproven_member(zone, *pair);
+  });
+}
+
 void add_kept_copies(const ZoneState& zone, VolumeId id, pb::Volume& volume) {
   const VolumeId end_id = id + (zone.volumes.count_segment_records(id) > 0 ? kMaxSegmentCount : 1);
   for (const auto& [node_id, node] : zone.nodes.get_nodes()) {

@@ -18,6 +18,8 @@ bool update_kept_copies(NodeState& node, const pb::Heartbeat& heartbeat, bool is
 void record_purged_copies(ZoneState& zone, const NodeState& node, const pb::Heartbeat& heartbeat);
 // The volumes that have such a copy, also on a node that is down. Only their owner may purge them.
 std::set<VolumeId> list_volumes_with_kept_writes(const ZoneState& zone);
+// Likewise, if a node that is down may have such a copy, and has not reported it.
+bool may_have_unreported_writes(const ZoneState& zone, const pb::VolumeRecord& volume);
 
 // Adds the copies of the volume's pairs that the nodes have reported in this term, the newest
 // first.

@@ -8,6 +8,7 @@
 #include "common/names.h"
 #include "common/types.h"
 #include "common/units.h"
+#include "controller/nodes/removed_members.h"
 #include "controller/snapshots/revert_rules.h"
 #include "controller/snapshots/snapshot_operations.h"
 #include "controller/snapshots/snapshot_rules.h"
@@ -654,6 +655,9 @@ void start_history(pb::VolumeRecord& record, NodeId holder_id) {
   record.set_history_id(record.epoch());
   record.set_were_replicas_created(true);
   record.clear_retained_node_id();
+  for (const NodeId id : former_ids) {
+    if (id != holder_id) record_unproven_member(id, record);
+  }
   auto& promotion = *start_operation(record, pb::VolumeOperation::kPromotion).mutable_promotion();
   promotion.set_former_primary_id(former_ids.front());
   promotion.set_former_mirror_id(former_ids.back());

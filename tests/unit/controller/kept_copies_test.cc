@@ -301,6 +301,50 @@ TEST_F(KeptCopiesTest, CopyOnAServerThatIsDownPreventsAnAutomaticPurgeInTheNextT
   EXPECT_THAT(list_unpurgeable_ids(), testing::IsEmpty());
 }
 
+class UnreportedCopyTest : public KeptCopiesTest {
+ protected:
+  // Deletes the volume, and has a write on `node_id` wait for its space.
+  bool is_purged_for_space(NodeId node_id) {
+    get_code("volume {name: 'v'} delete_volume {is_restorable: true}");
+    get_node(node_id).space_report.emplace().set_lacking_bytes(1);
+    world_.run_for(5s);
+    return !get_node(node_id).configs.contains(id_);
+  }
+  void replace_mirror(bool lacks_proof) {
+    crash_nodes({2});
+    pb::NodeToController message;
+    pb::Proposal& proposal = *message.mutable_proposal();
+    proposal.set_volume_id(id_);
+    proposal.set_epoch(get_volume("v").config().epoch());
+    proposal.set_candidate_node_id(3);
+    proposal.set_lacks_proof(lacks_proof);
+    get_node(NodeId(1)).send(message);
+    world_.run_for(1s);
+    ASSERT_EQ(get_volume("v").config().mirror().node_id(), 3);
+  }
+};
+
+TEST_F(UnreportedCopyTest, MemberThatAProvenCutoverHasRemovedDelaysNoPurge) {
+  replace_mirror(/*lacks_proof=*/false);
+  EXPECT_TRUE(is_purged_for_space(NodeId(1)));
+}
+
+TEST_F(UnreportedCopyTest, MemberThatWasRemovedWithoutAProofPreventsAPurgeWhileItIsDown) {
+  replace_mirror(/*lacks_proof=*/true);
+  EXPECT_FALSE(is_purged_for_space(NodeId(1)));
+  force_removal(NodeId(2));
+  EXPECT_TRUE(is_purged_for_space(NodeId(1)));
+}
+
+TEST_F(UnreportedCopyTest, MembersThatAPromotionHasReplacedPreventAPurgeWhileTheyAreDown) {
+  keep_copy(NodeId(3), id_, 7);
+  crash_nodes({1, 2});
+  get_node(NodeId(3)).propose(pb::Proposal::CUTOVER, id_,
+                              Epoch(call_for_volume(kPromote).config().epoch()), NodeId(4));
+  world_.run_for(1s);
+  EXPECT_FALSE(is_purged_for_space(NodeId(3)));
+}
+
 TEST_F(KeptCopiesTest, DiscardAllowsAnAutomaticPurgeAgain) {
   get_node(NodeId(3)).kept_copies[id_].set_reason(pb::KeptCopy::LATER_WRITES);
   keep_copy(NodeId(3), id_, 7);
