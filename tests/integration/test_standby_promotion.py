@@ -3,6 +3,8 @@
 import pytest
 
 from harness import KIB, MIB, connect_nbd, generate_data, read_range, wait_until, write_range
+from harness.nbd_client import poll_command
+from harness.space import write_until_waiting
 
 DATA = generate_data(MIB, seed=1)
 NEW_BLOCK = generate_data(4 * KIB, seed=2)
@@ -63,3 +65,28 @@ def test_standby_is_exported_and_promoted_when_both_members_are_lost(
     wait_until(lambda: list_kept_copies(cluster) == {members[0]: "other_history"},
                "the old member is kept", 60)
     assert read_range(handle, MIB) == NEW_BLOCK + DATA[len(NEW_BLOCK):]
+
+
+def test_last_copy_outlasts_the_writes_of_a_volume_on_its_disk(start_cluster):
+    cluster = start_cluster(servers_per_zone=4, server_capacity="64MiB", shards=2)
+    data = generate_data(40 * MIB)
+    neighbor = cluster.create_volume("neighbor", len(data), "--standby", "off")
+    volume = cluster.create_volume("db", len(data))
+    write_range(connect_nbd(cluster.attach_volume("db")), data)
+    standby = wait_until(
+        lambda: (explanation := explain_volume(cluster))["standby_status"]
+        and explanation["standby_status"]["state"] == "current"
+        and explanation["standby_status"]["missing_bytes"] == 0 and explanation["standby_server"],
+        "the standby is current", 120)
+    assert standby in (neighbor["primary"], neighbor["mirror"])
+    handle = connect_nbd(cluster.attach_volume("neighbor"))
+
+    cluster.kill_processes(volume["primary"], volume["mirror"])
+    wait_until(lambda: list_kept_copies(cluster) == {standby: "standby"}, "it is listed", 60)
+    offset, cookie = write_until_waiting(cluster, "neighbor", handle, data, 0)
+    assert list_kept_copies(cluster) == {standby: "standby"}
+
+    cluster.start_processes(volume["primary"], volume["mirror"])
+    assert poll_command(handle, cookie, 60)
+    write_range(handle, data[offset:], offset)
+    assert read_range(handle, len(data)) == data
