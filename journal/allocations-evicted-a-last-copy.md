@@ -16,7 +16,7 @@ A victim with a consistent prefix is evicted only within 2 s of an answer that i
 An answer evicts nothing by itself, so an outage leaves no backlog of evictions. A victim without an answer moves to the end of the order after 1 s.
 The copy of an unavailable volume is no victim, and its rows count as committed. Writes that need them wait like those on a full disk, with the same alert, purges and moves.
 
-No flag is stored and no message is new.
+No flag is stored and no message is new. The first version visited all standbys for each install on a full disk. The store now keeps their rows as a running sum, and a credit request visits them only if the free space alone does not decide it.
 
 **Cost.** The first eviction in 2 s delays its write by 0.1 s, or its copy by 0.2 s. Standbys leave up to 3% of a shard earlier than before, which placement had not planned for them anyway.
 A disk within a ratio of 1 can now refuse a credit: while it holds a last copy, until a member of that volume returns or an operator promotes or deletes it.

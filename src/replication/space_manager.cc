@@ -136,16 +136,6 @@ std::uint64_t SpaceManager::compute_last_copy_row_bytes() const {
   return byte_count;
 }
 
-std::uint64_t SpaceManager::compute_standby_row_bytes() const {
-  std::uint64_t byte_count = 0;
-  for (const PairId id : standby_ids_) byte_count += get_uncommitted_row_bytes(id);
-  for (const PairId id : cached_ids_) {
-    if (healths_.get_health(id) != VolumeHealth::kHealthy || needs_evidence(id))
-      byte_count += get_uncommitted_row_bytes(id);
-  }
-  return byte_count;
-}
-
 std::uint64_t SpaceManager::compute_unprovisioned_bytes() const {
   const DiskSpace disk = store_.get_disk_space();
   return subtract_saturating(
@@ -184,8 +174,14 @@ std::uint64_t SpaceManager::compute_disk_provisioned_bytes() const {
   return disk.other_reserved_bytes + disk.other_overcommitted_bytes + compute_reported_bytes();
 }
 
-std::uint64_t SpaceManager::compute_credit_room(bool is_overcommitted) const {
+std::uint64_t SpaceManager::compute_credit_room(bool is_overcommitted,
+                                                std::uint64_t sufficient_bytes) const {
   const std::uint64_t capacity = store_.get_disk_space().capacity_bytes;
+  // The exact figure takes a walk over the standbys.
+  const std::uint64_t min_bytes =
+      subtract_saturating(store_.get_physical_free_bytes(),
+                          compute_last_copy_row_bytes() + capacity / 100 * kEarlierMemberPercent);
+  if (min_bytes >= sufficient_bytes) return min_bytes;
   const bool yields = is_overcommitted && compute_disk_provisioned_bytes() > capacity;
   return subtract_saturating(compute_physical_room(),
                              yields ? capacity / 100 * kEarlierMemberPercent : 0);
@@ -199,7 +195,7 @@ std::uint64_t SpaceManager::compute_room_shortage(std::uint64_t percent) const {
 
 std::uint64_t SpaceManager::compute_idle_bytes() const {
   return subtract_saturating(store_.get_physical_free_bytes(),
-                             store_.get_set_aside_bytes() + compute_standby_row_bytes());
+                             store_.get_set_aside_bytes() + store_.get_unreserved_row_bytes());
 }
 
 void SpaceManager::set_overcommit_ratio(double ratio) {
@@ -248,9 +244,11 @@ void SpaceManager::adjust_credit(const Replica& replica, const pb::CreditRequest
     return;
   }
   const std::uint64_t rest_bytes = round_up(stored.size, kChunkSize) - stored.get_committed_bytes();
-  const std::uint64_t room_bytes = compute_credit_room(stored.is_overcommitted);
   std::uint64_t added_bytes =
       std::min(subtract_saturating(request.needed_bytes(), *credit_bytes), rest_bytes);
+  const std::uint64_t room_bytes = compute_credit_room(
+      stored.is_overcommitted,
+      added_bytes + kExtraCreditDivisor * std::min(request.target_bytes(), compute_idle_bytes()));
   if (added_bytes > room_bytes) {
     lacking_credit_bytes_ = subtract_saturating(added_bytes - room_bytes, trims_.get_disk_bytes());
     credit_refused_at_ = runtime_.get_time();
@@ -318,7 +316,8 @@ bool SpaceManager::has_unused_rows(std::uint64_t byte_count, std::uint64_t held_
   return !has_credits_ || byte_count == 0 ||
          store_.get_unused_bytes() >=
              byte_count + store_.get_nominal_capacity() / kRowMarginDivisor ||
-         store_.get_physical_free_bytes() + held_bytes >= byte_count + compute_standby_row_bytes();
+         store_.get_physical_free_bytes() + held_bytes >=
+             byte_count + store_.get_unreserved_row_bytes();
 }
 
 bool SpaceManager::make_room_for_rows(std::uint64_t byte_count, std::uint64_t held_bytes) {

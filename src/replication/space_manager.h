@@ -170,7 +170,9 @@ class SpaceManager {
   using EvictionRank = std::pair<VolumeHealth, Eviction>;
   using Victims = std::vector<std::pair<EvictionRank, PairId>>;
 
-  [[nodiscard]] std::uint64_t compute_credit_room(bool is_overcommitted) const;
+  // It may be too low if it is at least `sufficient_bytes`.
+  [[nodiscard]] std::uint64_t compute_credit_room(bool is_overcommitted,
+                                                  std::uint64_t sufficient_bytes) const;
   [[nodiscard]] std::uint64_t compute_room_shortage(std::uint64_t percent) const;
   // The shard's physical space that is neither committed nor stored by a standby.
   [[nodiscard]] std::uint64_t compute_idle_bytes() const;
@@ -184,8 +186,6 @@ class SpaceManager {
   [[nodiscard]] std::uint64_t compute_remaining_bytes(std::span<const PairId> ids) const;
   // What a replica stores beyond its committed bytes.
   [[nodiscard]] std::uint64_t get_uncommitted_row_bytes(PairId id) const;
-  // The sum of that over the standbys and the cached copies, except expendable ones.
-  [[nodiscard]] std::uint64_t compute_standby_row_bytes() const;
   [[nodiscard]] std::uint64_t compute_last_copy_row_bytes() const;
   // The sum of compute_reported_bytes() over the disk's shards.
   [[nodiscard]] std::uint64_t compute_disk_provisioned_bytes() const;

@@ -342,6 +342,8 @@ class Store {
   [[nodiscard]] virtual std::uint64_t get_committed_bytes() const = 0;
   // The rest of the physical space, from which credits come.
   [[nodiscard]] virtual std::uint64_t get_physical_free_bytes() const = 0;
+  // The part of that which the rows of unreserved replicas occupy. Constant time.
+  [[nodiscard]] virtual std::uint64_t get_unreserved_row_bytes() const = 0;
   // The rest of the provisioned space, or UINT64_MAX without the limit.
   [[nodiscard]] virtual std::uint64_t get_unprovisioned_bytes() const = 0;
   // Like request_free_bytes(), for get_physical_free_bytes().

@@ -70,7 +70,8 @@ def test_standby_is_exported_and_promoted_when_both_members_are_lost(
 def test_last_copy_outlasts_the_writes_of_a_volume_on_its_disk(start_cluster):
     cluster = start_cluster(servers_per_zone=4, server_capacity="64MiB", shards=2)
     data = generate_data(40 * MIB)
-    neighbor = cluster.create_volume("neighbor", len(data), "--standby", "off")
+    neighbor = cluster.cli.run("volume", "create", "neighbor", "--zone", "a", "--size", len(data),
+                               "--standby", "off")
     volume = cluster.create_volume("db", len(data))
     write_range(connect_nbd(cluster.attach_volume("db")), data)
     standby = wait_until(

@@ -434,7 +434,22 @@ void Catalog::apply_record(Record record) {
   if (!record.is_for_replica()) return apply_node_record(std::move(record));
   if (record.type == RecordType::kRetainImage) return retain_image(std::move(record));
   if (record.is_creation()) return create_replica(std::move(record));
+  if (record.type == RecordType::kDeleteReplica || record.type == RecordType::kUnlinkReplica)
+    return delete_replica(record);
   CatalogEntry& replica = replicas_.at(record.pair_id);
+  apply_replica_record(replica, record);
+  count_unreserved_rows(replica);
+}
+
+void Catalog::count_unreserved_rows(CatalogEntry& replica) {
+  const std::uint64_t byte_count =
+      replica.stored.is_reserved
+          ? 0
+          : subtract_saturating(replica.get_head_row_bytes(), replica.stored.get_committed_bytes());
+  unreserved_row_bytes_ += byte_count - std::exchange(replica.unreserved_row_bytes, byte_count);
+}
+
+void Catalog::apply_replica_record(CatalogEntry& replica, Record& record) {
   StoredReplica& stored = replica.stored;
   switch (record.type) {
     case RecordType::kCommit:
@@ -458,9 +473,6 @@ void Catalog::apply_record(Record record) {
       return set_reservation(record.pair_id, stored, read_reservation(record));
     case RecordType::kShrinkReplica:
       return resize_replica(record.pair_id, stored, record.range.length);
-    case RecordType::kDeleteReplica:
-    case RecordType::kUnlinkReplica:
-      return delete_replica(record);
     case RecordType::kDeleteSnapshot:
       return lineages_.delete_image(get_image({record.pair_id, record.snapshot_id}));
     case RecordType::kMarkBadBlocks:
@@ -528,6 +540,7 @@ void Catalog::delete_replica(const Record& record) {
   Lineage& lineage = *entry.mapped().lineage;
   const LineageId id = lineage.get_id();
   set_reservation(record.pair_id, entry.mapped().stored, {});
+  unreserved_row_bytes_ -= entry.mapped().unreserved_row_bytes;
   std::vector<ImageSlot> slots;
   for (const auto& [slot, image] : lineage.get_images()) {
     if (!image.is_deleted) slots.push_back(slot);
@@ -754,6 +767,7 @@ bool Catalog::decode_lineages(Decoder& decoder) {
     if (replica.lineage == nullptr || !replica.lineage->get_images().contains(kHeadSlot)) {
       return false;
     }
+    count_unreserved_rows(replica);
   }
   return true;
 }

@@ -21,6 +21,7 @@ struct CatalogEntry {
   StoredReplica stored;
   Lineage* lineage = nullptr;
   BadBlockMarks bad_blocks{stored.bad_block_counts};
+  std::uint64_t unreserved_row_bytes = 0;  // Its part of Catalog::get_unreserved_row_bytes().
 
   // The end of the last chunk that has been written or trimmed, or belongs to a snapshot.
   [[nodiscard]] std::uint64_t get_used_size() const;
@@ -46,6 +47,7 @@ class Catalog {
   [[nodiscard]] const std::string& get_node_metadata() const { return node_metadata_; }
   [[nodiscard]] std::uint64_t get_provisioned_bytes() const { return provisioned_bytes_; }
   [[nodiscard]] std::uint64_t get_overcommitted_bytes() const { return overcommitted_bytes_; }
+  [[nodiscard]] std::uint64_t get_unreserved_row_bytes() const { return unreserved_row_bytes_; }
   // One that can be evicted.
   [[nodiscard]] bool has_unreserved_replica() const;
   [[nodiscard]] const std::string& get_scrub_state() const { return scrub_state_; }
@@ -108,6 +110,8 @@ class Catalog {
   void create_replica(Record record);
   void retain_image(Record record);
   void delete_replica(const Record& record);
+  void apply_replica_record(CatalogEntry& replica, Record& record);
+  void count_unreserved_rows(CatalogEntry& replica);
   void apply_image_record(CatalogEntry& replica, Record& record);
   void apply_lineage_record(Record& record);
   void set_reservation(PairId id, Reservation& current, const Reservation& next);
@@ -129,6 +133,7 @@ class Catalog {
   std::optional<LogDamage> log_damage_;
   std::uint64_t provisioned_bytes_ = 0;
   std::uint64_t exempt_bytes_ = 0;
+  std::uint64_t unreserved_row_bytes_ = 0;
   std::uint64_t overcommitted_bytes_ = 0;
   std::uint64_t head_bytes_ = 0;  // The sum of Reservation::get_committed_bytes().
   absl::btree_set<PairId> unreserved_ids_;

@@ -158,6 +158,9 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
   [[nodiscard]] std::uint64_t get_physical_free_bytes() const override {
     return catalog_.get_physical_free_bytes();
   }
+  [[nodiscard]] std::uint64_t get_unreserved_row_bytes() const override {
+    return catalog_.get_unreserved_row_bytes();
+  }
   [[nodiscard]] std::uint64_t get_unprovisioned_bytes() const override {
     return catalog_.get_unprovisioned_bytes();
   }

@@ -59,6 +59,25 @@ TEST_F(UnreservedReplicaTest, OnlyAnOriginIsUnreservedWithASnapshot) {
   EXPECT_EQ(store->get_provisioned_bytes(), 4 * kChunkSize);
 }
 
+TEST_F(UnreservedReplicaTest, RowsBeyondItsCommittedBytesAreCountedAcrossRestarts) {
+  SimulatedStore store(kChunkCount * kChunkSize);
+  create_replicas(store);
+  for (std::uint64_t index = 0; index < 10; ++index)
+    store.write(kStandbyId, index * kChunkSize, {1});
+  ASSERT_TRUE(store.flush());
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    EXPECT_EQ(store->get_unreserved_row_bytes(), 10 * kChunkSize - kMiB);
+    ASSERT_TRUE(store.restart().ok());
+    store.run_until_idle();
+  }
+  store->delete_replica(kMemberId);
+  ASSERT_TRUE(store->set_replica_reserved(kStandbyId, true).ok());
+  EXPECT_EQ(store->get_unreserved_row_bytes(), 0);
+  ASSERT_TRUE(store->set_replica_reserved(kStandbyId, false).ok());
+  store->delete_replica(kStandbyId);
+  EXPECT_EQ(store->get_unreserved_row_bytes(), 0);
+}
+
 TEST_F(UnreservedReplicaTest, IsEvictedOnlyForTheRowsThatAMutationCreates) {
   SimulatedStore store(kChunkCount * kChunkSize);
   create_replicas(store);
