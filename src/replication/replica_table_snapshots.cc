@@ -95,6 +95,8 @@ pb::SnapshotRefusal ReplicaTable::cut_snapshot(const Replica& replica,
   pb::HeldSnapshot snapshot;
   snapshot.set_snapshot_id(record.snapshot_id());
   snapshot.set_cut_id(record.cut_id());
+  // It shares the bad blocks, and retention must not take it for intact. A repair clears this.
+  snapshot.set_is_damaged(replica.get_bad_block_count() > 0);
   const Status status = snapshots_.create_snapshot(replica.get_id(), snapshot);
   if (status.ok()) return pb::SNAPSHOT_NOT_REFUSED;
   return absl::IsOutOfRange(status) ? pb::SNAPSHOT_NO_SLOT : pb::SNAPSHOT_NO_SPACE;

@@ -3,6 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "controller/state/etcd_keys.h"
 #include "controller/state/fingerprint.h"
 #include "protocol/error.h"
@@ -12,6 +15,7 @@ namespace {
 
 constexpr std::ptrdiff_t kMaxTenantScheduleCount = 32;
 constexpr std::size_t kMaxZoneScheduleCount = 20'000;
+constexpr int kMaxEarlierFingerprintCount = 16;
 constexpr int kSchedulePageSize = 200;
 constexpr Duration kScheduleLoadRetryDelay = std::chrono::seconds(1);
 
@@ -23,6 +27,28 @@ Status make_missing_schedule_error(const ScheduleName& name) {
   return make_error(StatusCode::kNotFound, "there is no schedule {} in this zone", name.second);
 }
 
+std::string get_schedule_key(const ScheduleName& name) {
+  return fmt::format("{}{}/{}", kSchedulePrefix, name.first, name.second);
+}
+
+auto get_tenant_entries(const ScheduleMap& schedules, const std::string& tenant) {
+  return std::ranges::subrange(schedules.lower_bound({tenant, ""}),
+                               schedules.lower_bound({tenant + '\0', ""}));
+}
+
+bool has_applied_call(const pb::Schedule& schedule, std::uint64_t fingerprint) {
+  return fingerprint != 0 &&
+         (schedule.request_fingerprint() == fingerprint ||
+          std::ranges::count(schedule.earlier_request_fingerprints(), fingerprint) > 0);
+}
+
+void inherit_fingerprints(const pb::Schedule& previous, pb::Schedule& schedule) {
+  auto& fingerprints = *schedule.mutable_earlier_request_fingerprints();
+  fingerprints = previous.earlier_request_fingerprints();
+  if (previous.request_fingerprint() != 0) fingerprints.Add(previous.request_fingerprint());
+  if (fingerprints.size() > kMaxEarlierFingerprintCount) fingerprints.erase(fingerprints.begin());
+}
+
 }  // namespace
 
 ScheduleService::ScheduleService(Runtime& runtime, Etcd& etcd, ZoneState& zone, AdminService& admin)
@@ -32,6 +58,7 @@ ScheduleService::ScheduleService(Runtime& runtime, Etcd& etcd, ZoneState& zone, 
 
 void ScheduleService::load_schedules() {
   schedules_.clear();
+  tombstones_.clear();
   reader_ = std::make_unique<PrefixReader>(
       etcd_, kScheduleRootPrefix, [this](const Etcd::Entry& entry) { return load_entry(entry); },
       [this](const Status& status) {
@@ -48,8 +75,32 @@ Status ScheduleService::load_entry(const Etcd::Entry& entry) {
   pb::Schedule schedule;
   if (!schedule.ParseFromString(entry.value) || !check_schedule(schedule).ok())
     return make_malformed_key_error(entry.key);
-  schedules_[{schedule.tenant(), schedule.name()}] = schedule;
+  publish_record(schedule);
   return {};
+}
+
+const pb::Schedule* ScheduleService::find_record(const ScheduleName& name) const {
+  if (const auto found = schedules_.find(name); found != schedules_.end()) return &found->second;
+  const auto found = tombstones_.find(name);
+  return found != tombstones_.end() ? &found->second : nullptr;
+}
+
+void ScheduleService::publish_record(const pb::Schedule& schedule) {
+  const ScheduleName name{schedule.tenant(), schedule.name()};
+  const bool is_deleted = schedule.deleted_unix_seconds() != 0;
+  (is_deleted ? schedules_ : tombstones_).erase(name);
+  (is_deleted ? tombstones_ : schedules_)[name] = schedule;
+}
+
+void ScheduleService::limit_tombstones(const std::string& tenant, Callback on_done) {
+  const auto entries = get_tenant_entries(tombstones_, tenant);
+  if (std::ranges::distance(entries) <= kMaxTenantScheduleCount) return on_done();
+  const ScheduleName name = std::ranges::min_element(entries, {}, [](const auto& entry) {
+                              return entry.second.deleted_unix_seconds();
+                            })->first;
+  tombstones_.erase(name);
+  zone_.writer.write(RecordWriter::Priority::kRequest,
+                     {.key = get_schedule_key(name), .is_delete = true}, std::move(on_done));
 }
 
 void ScheduleService::start_runner() {
@@ -103,8 +154,7 @@ Status ScheduleService::check_schedule_count(const std::string& tenant) const {
                       "schedules need feature level 4, and zone {} has {}: finish its upgrade",
                       zone_.name, to_number(zone_.feature_level));
   }
-  if (std::distance(schedules_.lower_bound({tenant, ""}),
-                    schedules_.lower_bound({tenant + '\0', ""})) >= kMaxTenantScheduleCount) {
+  if (std::ranges::distance(get_tenant_entries(schedules_, tenant)) >= kMaxTenantScheduleCount) {
     return make_error(StatusCode::kOutOfRange,
                       "tenant {} has its limit of {} schedules in this zone: delete one", tenant,
                       kMaxTenantScheduleCount);
@@ -124,10 +174,24 @@ Result<std::optional<pb::Schedule>> ScheduleService::plan_schedule(
       request.idempotency_key().empty()
           ? 0
           : compute_fingerprint(request.idempotency_key() + request.schedule().SerializeAsString());
-  if (current != schedules_.end() && fingerprint != 0 &&
-      current->second.request_fingerprint() == fingerprint) {
-    return std::nullopt;
+  const bool is_delete = request.schedule().action() == pb::ScheduleRequest::DELETE;
+  const pb::Schedule* previous = find_record(name);
+  if (previous != nullptr && has_applied_call(*previous, fingerprint)) {
+    const bool is_deleted = current == schedules_.end();
+    const bool is_in_effect =
+        is_delete ? is_deleted
+                  : !is_deleted &&
+                        (requested.interval_seconds() == 0 ||
+                         requested.interval_seconds() == previous->interval_seconds()) &&
+                        (requested.keep_count() == 0 ||
+                         requested.keep_count() == previous->keep_count());
+    if (is_in_effect) return std::nullopt;
+    return make_error(StatusCode::kAborted,
+                      "this call was applied, and a later one has changed schedule {}: repeat it "
+                      "with a new idempotency key",
+                      name.second);
   }
+  const std::int64_t unix_seconds = std::chrono::system_clock::to_time_t(runtime_.get_wall_time());
   pb::Schedule schedule;
   if (request.schedule().action() == pb::ScheduleRequest::CREATE) {
     if (current != schedules_.end()) {
@@ -139,8 +203,7 @@ Result<std::optional<pb::Schedule>> ScheduleService::plan_schedule(
     schedule = requested;
     schedule.set_tenant(name.first);
     schedule.set_schedule_id(runtime_.get_random() | 1);
-    schedule.set_created_unix_seconds(
-        std::chrono::system_clock::to_time_t(runtime_.get_wall_time()));
+    schedule.set_created_unix_seconds(unix_seconds);
   } else {
     if (current == schedules_.end()) return make_missing_schedule_error(name);
     schedule = current->second;
@@ -158,7 +221,9 @@ Result<std::optional<pb::Schedule>> ScheduleService::plan_schedule(
   // An operator who acts for the tenant sends none, and lifts none.
   if (request.has_quota()) *schedule.mutable_quota() = request.quota();
   schedule.set_revision(runtime_.get_random() | 1);
+  if (previous != nullptr) inherit_fingerprints(*previous, schedule);
   schedule.set_request_fingerprint(fingerprint);
+  schedule.set_deleted_unix_seconds(is_delete ? unix_seconds : 0);
   return schedule;
 }
 
@@ -171,26 +236,27 @@ void ScheduleService::change_schedule(const AdminCallPointer& call) {
   Result<std::optional<pb::Schedule>> planned = plan_schedule(request);
   if (!planned.ok()) return admin_.reply_after_confirmation(call, planned.status());
   pb::ControllerReply reply;
-  add_entry(planned->has_value() ? **planned : schedules_.at(name), reply);
+  add_entry(planned->has_value() ? **planned : *find_record(name), reply);
   if (!planned->has_value()) return admin_.reply_after_confirmation(call, std::move(reply));
 
-  const bool is_delete = request.schedule().action() == pb::ScheduleRequest::DELETE;
+  // An earlier release would run a tombstone as a schedule.
+  const bool is_erased =
+      (*planned)->deleted_unix_seconds() != 0 && zone_.feature_level < FeatureLevel::kLevel5;
   waiting_calls_.try_emplace(name.first);
-  zone_.writer.write(RecordWriter::Priority::kRequest,
-                     {.key = fmt::format("{}{}/{}", kSchedulePrefix, name.first, name.second),
-                      .value = is_delete ? "" : (*planned)->SerializeAsString(),
-                      .is_delete = is_delete},
-                     [this, call, name, is_delete, reply] {
-                       if (is_delete) {
-                         schedules_.erase(name);
-                       } else {
-                         schedules_[name] = reply.schedule_page().entries(0).schedule();
-                       }
-                       start_runner();
-                       call->send_reply(reply);
-                       const auto waiting = waiting_calls_.extract(name.first);
-                       for (const AdminCallPointer& next : waiting.mapped()) change_schedule(next);
-                     });
+  zone_.writer.write(
+      RecordWriter::Priority::kRequest,
+      {.key = get_schedule_key(name),
+       .value = is_erased ? "" : (*planned)->SerializeAsString(),
+       .is_delete = is_erased},
+      [this, call, name, reply] {
+        publish_record(reply.schedule_page().entries(0).schedule());
+        start_runner();
+        call->send_reply(reply);
+        limit_tombstones(name.first, [this, tenant = name.first] {
+          const auto waiting = waiting_calls_.extract(tenant);
+          for (const AdminCallPointer& next : waiting.mapped()) change_schedule(next);
+        });
+      });
 }
 
 pb::ControllerReply ScheduleService::list_schedules(const pb::ControllerRequest& request) const {

@@ -24,6 +24,11 @@ class ScheduleService {
   [[nodiscard]] Result<std::optional<pb::Schedule>> plan_schedule(
       const pb::ControllerRequest& request) const;
   [[nodiscard]] Status check_schedule_count(const std::string& tenant) const;
+  // The schedule or its tombstone, or null.
+  [[nodiscard]] const pb::Schedule* find_record(const ScheduleName& name) const;
+  void publish_record(const pb::Schedule& schedule);
+  // Deletes the tenant's oldest tombstone if it has too many.
+  void limit_tombstones(const std::string& tenant, Callback on_done);
   void change_schedule(const AdminCallPointer& call);
   [[nodiscard]] pb::ControllerReply list_schedules(const pb::ControllerRequest& request) const;
   void add_entry(const pb::Schedule& schedule, pb::ControllerReply& reply) const;
@@ -33,6 +38,7 @@ class ScheduleService {
   ZoneState& zone_;
   AdminService& admin_;
   ScheduleMap schedules_;
+  ScheduleMap tombstones_;  // No name is in both.
   std::uint64_t salt_ = 0;
   std::unique_ptr<PrefixReader> reader_;
   bool is_loaded_ = false;

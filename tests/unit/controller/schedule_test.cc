@@ -221,6 +221,41 @@ TEST_F(ScheduleTest, LateAndRepeatedCallsUndoNothing) {
   EXPECT_EQ(get_schedule().schedule().keep_count(), 2);
 }
 
+TEST_F(ScheduleTest, RepeatedCallsWithKeysUndoNoLaterChangeOrDeletion) {
+  const auto format_update = [](int keep_count) {
+    return fmt::format(
+        "idempotency_key: 'u{0}' schedule {{action: UPDATE schedule {{name: 's' keep_count: {0}}}}}",
+        keep_count);
+  };
+  const std::string create = "idempotency_key: 'c' " + format_create("keep_count: 3");
+  const std::string deletion =
+      "idempotency_key: 'd' schedule {action: DELETE schedule {name: 's'}}";
+  for (const std::string& text : {create, format_update(1), format_update(20)})
+    ASSERT_EQ(get_code(text), StatusCode::kOk);
+  EXPECT_EQ(get_code(format_update(1)), StatusCode::kAborted);
+  EXPECT_EQ(get_schedule().schedule().keep_count(), 20);
+
+  ASSERT_EQ(get_code(deletion), StatusCode::kOk);
+  replace_leader();
+  world_.run_for(1s);
+  EXPECT_EQ(get_code(deletion), StatusCode::kOk);
+  EXPECT_EQ(get_code(create), StatusCode::kAborted);
+  create_schedule("keep_count: 30");
+  EXPECT_EQ(get_code(format_update(1)), StatusCode::kAborted);
+  EXPECT_EQ(get_code(deletion), StatusCode::kAborted);
+  EXPECT_EQ(get_schedule().schedule().keep_count(), 30);
+}
+
+TEST_F(ScheduleTest, TenantHasALimitOfTombstones) {
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_EQ(get_code(format_create("keep_count: 1", std::to_string(index))), StatusCode::kOk);
+    ASSERT_EQ(get_code(fmt::format("schedule {{action: DELETE schedule {{name: '{}'}}}}", index)),
+              StatusCode::kOk);
+  }
+  world_.run_for(1s);
+  EXPECT_THAT(etcd_.read_range({"schedules/", "schedules0"})->entries, SizeIs(32));
+}
+
 TEST_F(ScheduleTest, TenantHasALimitOfSchedules) {
   for (int index = 0; index < 32; ++index)
     ASSERT_EQ(get_code(format_create("keep_count: 1", std::to_string(index))), StatusCode::kOk);

@@ -243,5 +243,16 @@ TEST_F(SharedBadBlockTest, LossInTheVolumeIsReportedForTheSnapshotAndPreventsARe
   EXPECT_EQ(revert_volume(1), pb::SNAPSHOT_NOT_HELD);
 }
 
+TEST_F(SharedBadBlockTest, SnapshotOfAKnownBadBlockIsNeverReportedAsIntact) {
+  corrupt_blocks(1, 'a');
+  ASSERT_EQ(read_value(volume_, kFirst), std::nullopt);
+  world.run_for(2s);
+  create_snapshot(2);
+  for (const std::size_t index : {0, 1}) {
+    ASSERT_NE(get_store(index).find_snapshot({kVolumeId, SnapshotId(2)}), nullptr);
+    EXPECT_EQ(find_cut_id(index, 2), 0);
+  }
+}
+
 }  // namespace
 }  // namespace bulkhead
