@@ -189,9 +189,10 @@ Status apply_label_assignments(const std::vector<std::string>& assignments, json
                         "the label {:?} has no '='\nWrite KEY=VALUE{}.", text,
                         labels.contains(text) ? ", or KEY= to remove it" : "");
     }
-    const std::string key = text.substr(0, separator);
-    labels[key] = text.substr(separator + 1);
-    if (separator + 1 == text.size()) labels.erase(key);
+    const std::string key(absl::StripAsciiWhitespace(text.substr(0, separator)));
+    const std::string value(absl::StripAsciiWhitespace(text.substr(separator + 1)));
+    labels[key] = value;
+    if (value.empty()) labels.erase(key);
   }
   return {};
 }

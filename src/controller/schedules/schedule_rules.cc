@@ -9,6 +9,7 @@
 #include "controller/snapshots/snapshot_rules.h"
 #include "controller/state/fingerprint.h"
 #include "controller/status/zone_views.h"
+#include "controller/volumes/label_matching.h"
 #include "controller/volumes/volume_rules.h"
 
 namespace bulkhead {
@@ -62,10 +63,7 @@ Status check_schedule(const pb::Schedule& schedule) {
 
 bool is_scheduled_volume(const pb::Schedule& schedule, const pb::VolumeRecord& volume) {
   return !volume.is_deleted() && !is_soft_deleted(volume) && volume.tenant() == schedule.tenant() &&
-         std::ranges::any_of(volume.attributes().labels().entries(), [&](const auto& label) {
-           return label.key() == schedule.label().key() &&
-                  label.value() == schedule.label().value();
-         });
+         has_label(volume, schedule.label().key(), schedule.label().value());
 }
 
 std::int64_t compute_grace_seconds(const pb::Schedule& schedule) {
@@ -102,6 +100,23 @@ bool ScheduledSnapshots::has_snapshot_in(std::int64_t period) const {
       return is_owned(entry) && compute_period(entry.label().created_unix_seconds()) == period;
     });
   });
+}
+
+std::vector<const ScheduledSnapshots::Entry*> ScheduledSnapshots::list_entries() const {
+  std::vector<const Entry*> entries;
+  for (const Entry& entry : volumes_.front()->snapshots().entries()) {
+    if (is_owned(entry)) entries.push_back(&entry);
+  }
+  return entries;
+}
+
+const ScheduledSnapshots::Entry* ScheduledSnapshots::find_readable(const std::string& name) const {
+  const auto has_readable_part = [&](const pb::VolumeRecord* volume) {
+    const Entry* part = find_snapshot(*volume, name);
+    return part != nullptr && is_owned(*part) && count_snapshot_copies(zone_, *volume, *part) > 0;
+  };
+  return std::ranges::all_of(volumes_, has_readable_part) ? find_snapshot(*volumes_.front(), name)
+                                                          : nullptr;
 }
 
 const ScheduledSnapshots::Entry* ScheduledSnapshots::find_newest() const {
@@ -159,8 +174,8 @@ Result<pb::ControllerRequest> ScheduledSnapshots::plan_create(WallTime now) cons
 }
 
 std::optional<pb::ControllerRequest> ScheduledSnapshots::plan_deletion(
-    const std::array<std::string_view, 2>& pinned_names, std::size_t extra_count) const {
-  const std::size_t keep_count = schedule_.keep_count() + extra_count;
+    const std::vector<std::string>& pinned_names) const {
+  const std::size_t keep_count = schedule_.keep_count();
   const auto has_excess = [&](const pb::VolumeRecord* volume) {
     return std::cmp_greater(
         std::ranges::count_if(volume->snapshots().entries(),

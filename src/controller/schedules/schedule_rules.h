@@ -34,14 +34,20 @@ class ScheduledSnapshots {
   // The periods of different volumes and groups begin at different times.
   [[nodiscard]] std::int64_t compute_period(std::int64_t unix_seconds) const;
   [[nodiscard]] bool has_snapshot_in(std::int64_t period) const;
+  // The mark on its snapshots and backups. That of a group changes with the group's volumes.
+  [[nodiscard]] std::uint64_t get_owner_id() const { return owner_id_; }
+  // Those of the first volume, in the order of the catalog.
+  [[nodiscard]] std::vector<const Entry*> list_entries() const;
+  // Null unless every volume has it, and some server that is up has each part intact.
+  [[nodiscard]] const Entry* find_readable(const std::string& name) const;
   // The newest that every volume has. Null if there is none.
   [[nodiscard]] const Entry* find_newest() const;
 
   [[nodiscard]] Result<pb::ControllerRequest> plan_create(WallTime now) const;
-  // Empty if retention keeps all. It also keeps `pinned_names`, and `extra_count` further runs.
+  // Empty if retention keeps all. It also keeps `pinned_names`.
   [[nodiscard]] std::optional<pb::ControllerRequest> plan_deletion(
-      const std::array<std::string_view, 2>& pinned_names, std::size_t extra_count) const;
-  // `snapshot` is from find_newest().
+      const std::vector<std::string>& pinned_names) const;
+  // Every volume must have `snapshot`.
   [[nodiscard]] pb::BackupClaim describe_backup(const Entry& snapshot) const;
 
  private:

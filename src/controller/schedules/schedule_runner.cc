@@ -86,20 +86,25 @@ bool ScheduleRunner::visit_volumes(const pb::Schedule& schedule, std::int64_t& b
 }
 
 void ScheduleRunner::visit_target(const pb::Schedule& schedule, std::vector<VolumeId> volume_ids) {
-  const TargetKey key{schedule.schedule_id(), schedule.is_group() ? VolumeId() : volume_ids[0]};
+  const std::optional<ScheduledSnapshots> snapshots = find_snapshots(schedule, volume_ids);
+  if (!snapshots) {
+    // A volume has left the group during this pass.
+    cursor_.status.set_state(pb::ScheduleStatus::UNKNOWN);
+    return;
+  }
+  const TargetKey key{snapshots->get_owner_id(), schedule.is_group() ? VolumeId() : volume_ids[0]};
   const auto [entry, is_new] = targets_.try_emplace(key);
   Target& target = entry->second;
   target.schedule_name = {schedule.tenant(), schedule.name()};
   target.volume_ids = std::move(volume_ids);
   target.pass_number = pass_number_;
-  const std::optional<ScheduledSnapshots> snapshots = find_snapshots(key);
-  const ScheduledSnapshots::Entry* newest = snapshots ? snapshots->find_newest() : nullptr;
+  const ScheduledSnapshots::Entry* newest = snapshots->find_newest();
   if (newest != nullptr) {
     target.snapshot_unix_seconds = newest->label().created_unix_seconds();
   } else if (is_new) {
     target.snapshot_unix_seconds = get_unix_seconds();
   }
-  if (is_new) target.backup_unix_seconds = target.snapshot_unix_seconds;
+  if (is_new) initialize_target(schedule, *snapshots, target);
 
   const auto is_ready = [this](const Step& step) {
     return !step.is_started && runtime_.get_time() >= step.retry_at;
@@ -113,12 +118,26 @@ void ScheduleRunner::visit_target(const pb::Schedule& schedule, std::vector<Volu
     target.backup.is_started = true;
     backup_queue_.push({schedule.tenant(), schedule.backup_store()}, key);
   }
-  add_to_status(schedule, target, newest != nullptr);
+  add_to_status(schedule, target, *snapshots);
+}
+
+void ScheduleRunner::initialize_target(const pb::Schedule& schedule,
+                                       const ScheduledSnapshots& snapshots, Target& target) {
+  target.backup_unix_seconds = target.snapshot_unix_seconds;
+  if (schedule.backup_store().empty()) return;
+  const std::vector<const ScheduledSnapshots::Entry*> entries = snapshots.list_entries();
+  for (const ScheduledSnapshots::Entry* entry : entries)
+    target.inherited_names.push_back(entry->label().name());
+  // One that retention has spared is probably the base, so an election does not reset its age.
+  if (entries.size() > schedule.keep_count())
+    target.backup_unix_seconds = entries.front()->label().created_unix_seconds();
 }
 
 void ScheduleRunner::add_to_status(const pb::Schedule& schedule, const Target& target,
-                                   bool has_snapshot) {
+                                   const ScheduledSnapshots& snapshots) {
   pb::ScheduleStatus& status = cursor_.status;
+  const ScheduledSnapshots::Entry* newest = snapshots.find_newest();
+  const bool has_snapshot = newest != nullptr;
   const auto get_oldest = [&](std::int64_t previous, std::int64_t time) {
     return status.volume_count() == 0 ? time : std::min(previous, time);
   };
@@ -135,8 +154,13 @@ void ScheduleRunner::add_to_status(const pb::Schedule& schedule, const Target& t
   const bool is_late =
       target.snapshot_unix_seconds < limit ||
       (!schedule.backup_store().empty() && target.backup_unix_seconds < limit - interval);
-  const std::string& error =
-      target.snapshot.error.empty() ? target.backup.error : target.snapshot.error;
+  const bool is_saved =
+      has_snapshot && (schedule.backup_store().empty() || !target.backed_up_name.empty());
+  if (!is_saved && status.state() == pb::ScheduleStatus::CURRENT)
+    status.set_state(pb::ScheduleStatus::UNKNOWN);
+  std::string error = target.snapshot.error.empty() ? target.backup.error : target.snapshot.error;
+  if (error.empty() && has_snapshot && snapshots.find_readable(newest->label().name()) == nullptr)
+    error = fmt::format("snapshot {} is unavailable", newest->label().name());
   if (!error.empty()) {
     status.set_error(error);
     status.set_state(std::max(status.state(), pb::ScheduleStatus::FAILING));
@@ -162,15 +186,21 @@ bool ScheduleRunner::erase_unvisited_targets(std::int64_t& budget) {
 std::optional<ScheduledSnapshots> ScheduleRunner::find_snapshots(const TargetKey& key) const {
   const Target& target = targets_.at(key);
   const auto schedule = schedules_.find(target.schedule_name);
-  if (schedule == schedules_.end() || schedule->second.schedule_id() != key.first)
-    return std::nullopt;
+  if (schedule == schedules_.end()) return std::nullopt;
+  std::optional<ScheduledSnapshots> snapshots = find_snapshots(schedule->second, target.volume_ids);
+  if (snapshots && snapshots->get_owner_id() != key.first) return std::nullopt;
+  return snapshots;
+}
+
+std::optional<ScheduledSnapshots> ScheduleRunner::find_snapshots(
+    const pb::Schedule& schedule, const std::vector<VolumeId>& volume_ids) const {
   std::vector<const pb::VolumeRecord*> volumes;
-  for (const VolumeId id : target.volume_ids) {
+  for (const VolumeId id : volume_ids) {
     const pb::VolumeRecord* volume = zone_.volumes.find(id);
-    if (volume == nullptr || !is_scheduled_volume(schedule->second, *volume)) return std::nullopt;
+    if (volume == nullptr || !is_scheduled_volume(schedule, *volume)) return std::nullopt;
     volumes.push_back(volume);
   }
-  return ScheduledSnapshots(zone_, schedule->second, salt_, std::move(volumes));
+  return ScheduledSnapshots(zone_, schedule, salt_, std::move(volumes));
 }
 
 // Deletions come first, because they may free the quota that the next snapshot needs.
@@ -178,13 +208,9 @@ std::optional<pb::ControllerRequest> ScheduleRunner::plan_call(const TargetKey& 
   const std::optional<ScheduledSnapshots> snapshots = find_snapshots(key);
   if (!snapshots || zone_.needs_rebuild) return std::nullopt;
   Target& target = targets_.at(key);
-  // An earlier leader may have backed up the snapshot before the newest.
-  const bool lacks_base =
-      !schedules_.at(target.schedule_name).backup_store().empty() && target.backed_up_name.empty();
-  if (auto request = snapshots->plan_deletion({target.backed_up_name, target.claimed_name},
-                                              lacks_base ? 1 : 0)) {
-    return request;
-  }
+  std::vector<std::string> pinned_names = target.inherited_names;
+  pinned_names.insert(pinned_names.end(), {target.backed_up_name, target.claimed_name});
+  if (auto request = snapshots->plan_deletion(pinned_names)) return request;
   const std::int64_t period = snapshots->compute_period(get_unix_seconds());
   if (period == target.completed_period || snapshots->has_snapshot_in(period)) {
     target.completed_period = period;
@@ -250,14 +276,25 @@ void ScheduleRunner::end_claim(std::uint64_t claim_id, std::string error) {
   const auto claim = claims_.extract(claim_id);
   if (claim.empty()) return;
   Target& target = targets_.at(claim.mapped().key);
-  const std::string name = std::exchange(target.claimed_name, "");
   if (error.empty()) {
-    target.backed_up_name = name;
+    target.backed_up_name = std::exchange(target.claimed_name, "");
+    target.inherited_names.clear();
     target.backup_unix_seconds = claim.mapped().snapshot_unix_seconds;
   } else {
-    error = fmt::format("the backup of snapshot {} has failed: {}", name, error);
+    error = fmt::format("the backup of snapshot {} has failed: {}", target.claimed_name, error);
   }
   finish_step(claim.mapped().key, target.backup, std::move(error));
+}
+
+// A job's reads wait without a timeout. A snapshot whose servers are only away has no successor.
+std::string ScheduleRunner::find_claim_error(const Claim& claim) const {
+  const std::optional<ScheduledSnapshots> snapshots = find_snapshots(claim.key);
+  if (!snapshots) return "the schedule or its volumes have changed";
+  const ScheduledSnapshots::Entry* newest = snapshots->find_newest();
+  const bool is_lost = snapshots->find_readable(targets_.at(claim.key).claimed_name) == nullptr &&
+                       newest != nullptr &&
+                       snapshots->find_readable(newest->label().name()) != nullptr;
+  return is_lost ? "no server has the snapshot" : "";
 }
 
 pb::BackupClaimList ScheduleRunner::poll_backups(const pb::PollBackups& poll) {
@@ -268,11 +305,12 @@ pb::BackupClaimList ScheduleRunner::poll_backups(const pb::PollBackups& poll) {
   std::multiset<std::string> tenants;  // Of the instance's claims.
   for (const std::uint64_t id : poll.running_claim_ids()) {
     const auto claim = claims_.find(id);
-    if (claim != claims_.end() && find_snapshots(claim->second.key)) {
+    std::string error = claim != claims_.end() ? find_claim_error(claim->second) : "";
+    if (claim != claims_.end() && error.empty()) {
       claim->second.expires_at = expires_at;
       tenants.insert(claim->second.tenant);
     } else {
-      end_claim(id, "the schedule or its volumes have changed");
+      end_claim(id, std::move(error));
       list.add_ended_claim_ids(id);
     }
   }
@@ -285,16 +323,18 @@ pb::BackupClaimList ScheduleRunner::poll_backups(const pb::PollBackups& poll) {
     if (!key) break;
     Target& target = targets_.at(*key);
     const std::optional<ScheduledSnapshots> snapshots = find_snapshots(*key);
-    const ScheduledSnapshots::Entry* newest = snapshots ? snapshots->find_newest() : nullptr;
+    const ScheduledSnapshots::Entry* snapshot =
+        snapshots ? snapshots->find_readable(target.claimed_name) : nullptr;
+    if (snapshots && snapshot == nullptr) snapshot = snapshots->find_newest();
     // The job ends by deleting older backups.
-    if (newest == nullptr || !snapshots->have_members_reported()) {
+    if (snapshot == nullptr || !snapshots->have_members_reported()) {
       target.backup.is_started = false;
       continue;
     }
-    pb::BackupClaim& claim = *list.add_new_claims() = snapshots->describe_backup(*newest);
+    pb::BackupClaim& claim = *list.add_new_claims() = snapshots->describe_backup(*snapshot);
     claim.set_claim_id(runtime_.get_random());
     target.claimed_name = claim.snapshot_name();
-    claims_[claim.claim_id()] = {*key, claim.tenant(), newest->label().created_unix_seconds(),
+    claims_[claim.claim_id()] = {*key, claim.tenant(), snapshot->label().created_unix_seconds(),
                                  expires_at};
     tenants.insert(claim.tenant());
   }

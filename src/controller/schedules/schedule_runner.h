@@ -23,8 +23,8 @@ class ScheduleRunner {
   pb::BackupClaimList poll_backups(const pb::PollBackups& poll);
 
  private:
-  // The volume's id is 0 for a group.
-  using TargetKey = std::pair<std::uint64_t /* schedule id */, VolumeId>;
+  // The volume's id is 0 for a group, which is another target once its volumes have changed.
+  using TargetKey = std::pair<std::uint64_t /* owner id */, VolumeId>;
   struct Step {
     bool is_started = false;  // Queued or running.
     Time retry_at;
@@ -41,7 +41,9 @@ class ScheduleRunner {
     std::int64_t snapshot_unix_seconds = 0;
     std::int64_t backup_unix_seconds = 0;
     std::string backed_up_name;  // The base of the next incremental.
-    std::string claimed_name;
+    std::string claimed_name;    // It stays after a failure, so that the next job resumes the backup.
+    // The snapshots at the first visit, until a backup completes. Any of them may be the base.
+    std::vector<std::string> inherited_names;
     Step snapshot;
     Step backup;
   };
@@ -69,10 +71,17 @@ class ScheduleRunner {
   // Returns whether it has reached the tenant's last volume.
   bool visit_volumes(const pb::Schedule& schedule, std::int64_t& budget);
   void visit_target(const pb::Schedule& schedule, std::vector<VolumeId> volume_ids);
-  void add_to_status(const pb::Schedule& schedule, const Target& target, bool has_snapshot);
+  static void initialize_target(const pb::Schedule& schedule, const ScheduledSnapshots& snapshots,
+                         Target& target);
+  void add_to_status(const pb::Schedule& schedule, const Target& target,
+                     const ScheduledSnapshots& snapshots);
   bool erase_unvisited_targets(std::int64_t& budget);
   // Empty if the schedule, or one of the volumes, no longer applies.
   [[nodiscard]] std::optional<ScheduledSnapshots> find_snapshots(const TargetKey& key) const;
+  [[nodiscard]] std::optional<ScheduledSnapshots> find_snapshots(
+      const pb::Schedule& schedule, const std::vector<VolumeId>& volume_ids) const;
+  // Empty if the job may go on.
+  [[nodiscard]] std::string find_claim_error(const Claim& claim) const;
   std::optional<pb::ControllerRequest> plan_call(const TargetKey& key);
   void start_calls();
   void finish_call(TargetKey key, const Status& status);

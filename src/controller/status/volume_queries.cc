@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include "controller/status/zone_views.h"
+#include "controller/volumes/label_matching.h"
 #include "controller/volumes/segment_rules.h"
 #include "protocol/volume_operation.h"
 
@@ -44,7 +45,7 @@ class VolumeMatcher {
     const bool lacks_pair = volume.has_layout() && pairs.size() < count_segments(volume.layout());
     return (search_.empty() || contains_search(volume.name()) || contains_search(volume.tenant()) ||
             contains_search(volume.attached_host())) &&
-           (filter_.label().empty() || has_label(volume)) &&
+           (filter_.label().empty() || matches_label(volume)) &&
            (filter_.host().empty() || holds_for_a_pair(&VolumeMatcher::is_on_host)) &&
            (filter_.server_name().empty() || holds_for_a_pair(&VolumeMatcher::is_on_server)) &&
            (!filter_.is_unhealthy() || lacks_pair ||
@@ -57,10 +58,11 @@ class VolumeMatcher {
   [[nodiscard]] bool contains_search(const std::string& text) const {
     return absl::AsciiStrToLower(text).find(search_) != std::string::npos;
   }
-  [[nodiscard]] bool has_label(const pb::VolumeRecord& volume) const {
-    return std::ranges::any_of(volume.attributes().labels().entries(), [&](const auto& label) {
-      return filter_.label() == label.key() || filter_.label() == label.key() + "=" + label.value();
-    });
+  [[nodiscard]] bool matches_label(const pb::VolumeRecord& volume) const {
+    const std::string_view text = filter_.label();
+    const std::size_t separator = text.find('=');
+    if (separator == std::string_view::npos) return has_label(volume, text, std::nullopt);
+    return has_label(volume, text.substr(0, separator), text.substr(separator + 1));
   }
   // Both hosts of a migration have the volume, each until the fence of its detach holds.
   [[nodiscard]] bool is_on_host(const pb::VolumeRecord& pair) const {

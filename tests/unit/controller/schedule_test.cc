@@ -48,7 +48,8 @@ class ScheduleTest : public SnapshotZoneTest {
       for (const auto& entry : record.snapshots().entries()) {
         pb::HeldSnapshot& held = hold_snapshot(node_id, id, "", entry.snapshot_id());
         *held.mutable_label() = entry.label();
-        held.set_is_damaged(entry.snapshot_id() > first_damaged_id_);
+        held.set_is_damaged(entry.snapshot_id() > first_damaged_id_ ||
+ entry.label().name() == damaged_name_);
       }
       if (const std::uint64_t pending_id = get_pending_snapshot_id(record); pending_id != 0) {
         hold_snapshot(node_id, id, "", pending_id).clear_label();
@@ -79,6 +80,7 @@ class ScheduleTest : public SnapshotZoneTest {
 
   std::vector<VolumeId> volume_ids_;
   std::uint64_t first_damaged_id_ = UINT64_MAX;  // Those after it are damaged.
+  std::string damaged_name_;
   const VolumeId id_ = create_labeled_volume("v");
 };
 
@@ -311,6 +313,86 @@ TEST_F(ScheduleTest, OneTenantGetsAQuarterOfAnInstancesBackupJobs) {
   const auto claims = poll_backups().new_claims();
   EXPECT_EQ(std::ranges::count(claims, "alice", &pb::BackupClaim::tenant), 2);
   EXPECT_EQ(std::ranges::count(claims, "bob", &pb::BackupClaim::tenant), 1);
+}
+
+TEST_F(ScheduleTest, VolumeThatJoinsAGroupIsSavedAtOnceAndIsNotCurrentBefore) {
+  create_schedule("keep_count: 2 is_group: true backup_store: 'main'");
+  ASSERT_EQ(get_code("schedule {action: UPDATE schedule {name: 's' interval_seconds: 30000000}}"),
+            StatusCode::kOk);
+  run_for(5s);
+  end_claim(poll_backups().new_claims().at(0));
+  run_for(2s);
+  ASSERT_EQ(get_schedule().status().state(), pb::ScheduleStatus::CURRENT);
+
+  const VolumeId added_id = create_labeled_volume("added");
+  run_for(5s);
+  EXPECT_THAT(list_names(added_id), SizeIs(1));
+  EXPECT_EQ(get_schedule().status().state(), pb::ScheduleStatus::UNKNOWN);
+  EXPECT_EQ(get_schedule().status().last_backup_unix_seconds(), 0);
+  const pb::BackupClaimList claims = poll_backups();
+  ASSERT_THAT(claims.new_claims(), SizeIs(1));
+  end_claim(claims.new_claims(0));
+  run_for(2s);
+  EXPECT_EQ(get_schedule().status().state(), pb::ScheduleStatus::CURRENT);
+}
+
+TEST_F(ScheduleTest, SpacesAroundALabelsValueHideNoVolume) {
+  call_for_volume(
+      "volume {name: 'v'} update_volume {labels {entries {key: 'app' value: 'db '}}}");
+  create_schedule("keep_count: 1");
+  run_for(5s);
+  EXPECT_THAT(list_names(id_), testing::Not(SizeIs(0)));
+  EXPECT_THAT(call("list_volumes {filter {label: 'app= db'}}").value().page().volumes(), SizeIs(1));
+}
+
+TEST_F(ScheduleTest, IsFailingWhileItsNewestSnapshotIsUnavailable) {
+  first_damaged_id_ = 0;
+  create_schedule("keep_count: 1");
+  run_for(5s);
+  EXPECT_EQ(get_schedule().status().state(), pb::ScheduleStatus::FAILING);
+}
+
+TEST_F(ScheduleTest, NewLeaderKeepsTheBaseAndItsAgeUntilABackupCompletes) {
+  create_schedule("keep_count: 1 backup_store: 'main'");
+  run_for(5s);
+  const pb::BackupClaim base = poll_backups().new_claims().at(0);
+  end_claim(base);
+  run_for(200s);
+  replace_leader();
+  run_for(3s);
+  EXPECT_EQ(get_schedule().status().state(), pb::ScheduleStatus::LATE);
+  run_for(300s);
+  EXPECT_THAT(list_names(id_), Contains(base.snapshot_name()));
+  EXPECT_LE(list_names(id_).size(), 4);
+  end_claim(poll_backups().new_claims().at(0));
+  run_for(5s);
+  EXPECT_THAT(list_names(id_), testing::Not(Contains(base.snapshot_name())));
+}
+
+TEST_F(ScheduleTest, FailedBackupIsResumedAfterLaterSnapshots) {
+  create_schedule("keep_count: 1 backup_store: 'main'");
+  run_for(5s);
+  const pb::BackupClaim claim = poll_backups().new_claims().at(0);
+  end_claim(claim, "the store is full");
+  run_for(200s);
+  EXPECT_EQ(poll_backups().new_claims().at(0).snapshot_name(), claim.snapshot_name());
+}
+
+TEST_F(ScheduleTest, BackupOfALostSnapshotYieldsToALaterOne) {
+  create_schedule("keep_count: 1 backup_store: 'main'");
+  run_for(5s);
+  const pb::BackupClaim claim = poll_backups().new_claims().at(0);
+  damaged_name_ = claim.snapshot_name();
+  bool has_ended = false;
+  for (int count = 0; count < 13 && !has_ended; ++count) {
+    run_for(5s);
+    has_ended = !poll_backups(fmt::format("running_claim_ids: {}", claim.claim_id()))
+                     .ended_claim_ids()
+                     .empty();
+  }
+  ASSERT_TRUE(has_ended);
+  run_for(10s);
+  EXPECT_NE(poll_backups().new_claims().at(0).snapshot_name(), claim.snapshot_name());
 }
 
 }  // namespace
