@@ -12,13 +12,13 @@ The pass and the repair probably wait for each other.
 ## A re-mirror is refused again and again
 
 In 50276397 (`unhealthy_volume`), a zone of three servers loses one for good, the other two get old disks, and etcd is lost. The only target keeps a former member of the volume, and answers every copy with `COPY_REFUSED`.
-The volume stays degraded with the reason `retry_delay`. The cause of the refusal was not traced.
+The volume stays degraded with the reason `retry_delay`. It has since been [traced and fixed](degraded-volume-was-copied-as-a-move.md).
 
 ## A rebuild names an outdated former member
 
 In 50318212 (`lost_write`), etcd is lost repeatedly after a cutover, among power losses and bit rot. The rebuild commits the pair from before that cutover, and the audit of the disks finds that its primary lacks a later write.
 Without that audit, the run continues: the controller replaces that member as unusable within 1.3 s, and the checks `stale_read` and `unstable_read` pass. So no client saw old data in this run.
-Why the rebuild chose the earlier pair, and whether that member could ever serve, were not established.
+It has since been [traced](rebuild-chose-a-removed-primary.md).
 
 ## A promotion is expected after the volume has recovered
 

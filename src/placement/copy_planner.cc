@@ -73,7 +73,10 @@ pb::CopyGrant::Purpose get_purpose(const Task& task) {
   if (task.is_standby()) return pb::CopyGrant::STANDBY;
   const bool is_move = task.move && task.move->reason != MoveReason::kStandby &&
                        task.move->source == task.assignment->source;
-  return is_move ? pb::CopyGrant::MOVE : pb::CopyGrant::REMIRROR;
+  // A running move seals its pair, which then looks degraded. A copy that begins for a degraded
+  // pair is a re-mirror, because a former member refuses a move until both members answer.
+  const bool may_be_move = !task.is_degraded() || task.assignment->purpose == pb::CopyGrant::MOVE;
+  return is_move && may_be_move ? pb::CopyGrant::MOVE : pb::CopyGrant::REMIRROR;
 }
 
 // A spread group yields to a writer and to an operator, and a standby is no member yet.

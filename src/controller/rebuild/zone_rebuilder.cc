@@ -197,6 +197,10 @@ void ZoneRebuilder::merge_report(const pb::Register& registration) {
     const auto found = volumes_.find(volume_id);
     if (found != volumes_.end()) found->second.sealed_holder_ids.insert(id);
   }
+  for (const VolumeId volume_id : convert_integers<VolumeId>(registration.sealed_volume_ids())) {
+    const auto found = volumes_.find(volume_id);
+    if (found != volumes_.end()) found->second.source_ids.insert(id);
+  }
 }
 
 void ZoneRebuilder::merge_node(const pb::Register& registration) {
@@ -413,6 +417,19 @@ void ZoneRebuilder::redo_lost_cutover(Volume& volume) {
   record.set_mirror_node_id(candidate->second);
 }
 
+// A sealed mirror's cutover may have committed, and its lost candidate may have served writes that
+// the primary lacks. The sealed member has them.
+void ZoneRebuilder::make_source_primary(Volume& volume) {
+  pb::VolumeRecord& record = volume.record;
+  const NodeId primary_id(record.primary_node_id());
+  if (!volume.source_ids.contains(NodeId(record.mirror_node_id())) ||
+      volume.source_ids.contains(primary_id) || is_in_promotion_epoch(record)) {
+    return;
+  }
+  record.set_primary_node_id(record.mirror_node_id());
+  record.set_mirror_node_id(primary_id);
+}
+
 // Whether the members may create empty replicas of a confirmed pair: it lies beyond its volume's
 // size, or an operator has accepted it although one member never had it and the other is lost.
 bool ZoneRebuilder::is_blank(const Volume& volume) const {
@@ -625,6 +642,7 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
       ++unconfirmed_count_;
     } else {
       record.clear_has_conflicting_config();
+      make_source_primary(volume);
       if (!is_unfinished_clone(volume)) {
         if (!is_blank(volume)) record.set_were_replicas_created(true);
         record.clear_clone_state();

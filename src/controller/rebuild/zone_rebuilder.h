@@ -35,6 +35,7 @@ class ZoneRebuilder {
     pb::VolumeRecord record;
     std::set<NodeId> holder_ids;
     std::set<NodeId> sealed_holder_ids;     // And those whose old disk may have forgotten a seal.
+    std::set<NodeId> source_ids;  // Those that have reported a seal.
     std::set<NodeId> restarted_holder_ids;  // Their disks may have forgotten a later config.
     pb::SnapshotSummary snapshot_summary;   // The latest.
     std::uint64_t pending_snapshot_id = 0;  // In the latest config of a first segment.
@@ -67,6 +68,7 @@ class ZoneRebuilder {
   void store_records();
   [[nodiscard]] bool lacks_replica(const Volume& volume, NodeId id) const;
   void redo_lost_cutover(Volume& volume);
+  static void make_source_primary(Volume& volume);
   [[nodiscard]] bool is_missing(const NodeState& node) const;
   [[nodiscard]] bool has_current_members(const Volume& volume) const;
   [[nodiscard]] bool is_requested(pb::ControlRebuild::Action action, VolumeId id) const;

@@ -308,6 +308,14 @@ TEST_F(RebuildTest, RedoesNoCutoverWithACandidateOfTheRemovedMember) {
   EXPECT_EQ(get_volume("v").config().mirror().node_id(), 2);
 }
 
+TEST_F(RebuildTest, SealedMirrorWhoseCandidateIsLostBecomesThePrimary) {
+  const VolumeId id = create_volume("v");
+  get_node(NodeId(2)).sealed_volume_ids = {id};
+  lose_etcd();
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  EXPECT_EQ(get_volume("v").config().primary().node_id(), 2);
+}
+
 TEST_F(RebuildTest, VolumeWithASealedMemberWaitsForAMissingServer) {
   const VolumeId sealed_id = create_volume("sealed");
   create_volume("unsealed");

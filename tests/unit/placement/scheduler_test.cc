@@ -688,6 +688,29 @@ TEST_F(SharedRackTest, ReportsPairAndMovesItsMirror) {
   EXPECT_EQ(grants.copies(0).target().node_id(), 3);
 }
 
+TEST_F(SharedRackTest, RefusedMoveOfALostMemberIsRepeatedAsARemirror) {
+  restart_mirror_in_rack("rack-0");
+  const pb::Grants move_grants = scheduler_.issue_grants(0, 1, now_);
+  ASSERT_EQ(move_grants.copies(0).purpose(), pb::CopyGrant::MOVE);
+  stop_node(1);
+  degrade_volume(/*has_waiting_writer=*/true);
+  reports_[0].set_applied_grants_number(move_grants.number());
+  pb::CopyReport& copy = *reports_[0].add_copies();
+  copy.set_volume_id(kVolumeId);
+  copy.set_target_node_id(3);
+  copy.set_state(pb::CopyReport::TARGET_REFUSED);
+  run_for(seconds(1));
+  reports_[0].clear_copies();
+  pb::Grants grants;
+  for (int second = 0; second < 60 && grants.copies().empty(); ++second) {
+    run_for(seconds(1));
+    grants = scheduler_.issue_grants(0, 1, now_);
+    reports_[0].set_applied_grants_number(grants.number());
+  }
+  ASSERT_EQ(grants.copies_size(), 1);
+  EXPECT_EQ(grants.copies(0).purpose(), pb::CopyGrant::REMIRROR);
+}
+
 TEST_F(SharedRackTest, MemberThatCannotServeAloneIsNoSurvivor) {
   const auto count_unavailable = [&] {
     run_for(seconds(1));
