@@ -35,7 +35,7 @@ class ZoneRebuilder {
     pb::VolumeRecord record;
     std::set<NodeId> holder_ids;
     std::set<NodeId> sealed_holder_ids;     // And those whose old disk may have forgotten a seal.
-    std::set<NodeId> source_ids;  // Those that have reported a seal.
+    std::set<NodeId> source_ids;            // Those that have reported a seal.
     std::set<NodeId> restarted_holder_ids;  // Their disks may have forgotten a later config.
     pb::SnapshotSummary snapshot_summary;   // The latest.
     std::uint64_t pending_snapshot_id = 0;  // In the latest config of a first segment.

@@ -74,7 +74,8 @@ bool ScheduleRunner::visit_volumes(const pb::Schedule& schedule, std::int64_t& b
     cursor_.volume = *entry;
     const pb::VolumeRecord& volume = *zone_.volumes.find(entry->second);
     if (!is_scheduled_volume(schedule, volume)) continue;
-    budget -= 4 + volume.snapshots().entries_size();
+    budget -= 4 + volume.snapshots().entries_size() +
+              static_cast<std::int64_t>(zone_.volumes.count_segment_records(entry->second));
     if (!schedule.is_group()) {
       visit_target(schedule, {entry->second});
     } else if (cursor_.group_ids.size() < kMaxCollectedGroupSize &&

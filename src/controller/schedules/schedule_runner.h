@@ -41,7 +41,7 @@ class ScheduleRunner {
     std::int64_t snapshot_unix_seconds = 0;
     std::int64_t backup_unix_seconds = 0;
     std::string backed_up_name;  // The base of the next incremental.
-    std::string claimed_name;    // It stays after a failure, so that the next job resumes the backup.
+    std::string claimed_name;  // It stays after a failure, so that the next job resumes the backup.
     // The snapshots at the first visit, until a backup completes. Any of them may be the base.
     std::vector<std::string> inherited_names;
     Step snapshot;
@@ -72,7 +72,7 @@ class ScheduleRunner {
   bool visit_volumes(const pb::Schedule& schedule, std::int64_t& budget);
   void visit_target(const pb::Schedule& schedule, std::vector<VolumeId> volume_ids);
   static void initialize_target(const pb::Schedule& schedule, const ScheduledSnapshots& snapshots,
-                         Target& target);
+                                Target& target);
   void add_to_status(const pb::Schedule& schedule, const Target& target,
                      const ScheduledSnapshots& snapshots);
   bool erase_unvisited_targets(std::int64_t& budget);

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
+#include <iterator>
 
 #include "controller/state/etcd_keys.h"
 #include "controller/state/fingerprint.h"
@@ -31,9 +31,9 @@ std::string get_schedule_key(const ScheduleName& name) {
   return fmt::format("{}{}/{}", kSchedulePrefix, name.first, name.second);
 }
 
-auto get_tenant_entries(const ScheduleMap& schedules, const std::string& tenant) {
-  return std::ranges::subrange(schedules.lower_bound({tenant, ""}),
-                               schedules.lower_bound({tenant + '\0', ""}));
+std::ptrdiff_t count_tenant_entries(const ScheduleMap& schedules, const std::string& tenant) {
+  return std::distance(schedules.lower_bound({tenant, ""}),
+                       schedules.lower_bound({tenant + '\0', ""}));
 }
 
 bool has_applied_call(const pb::Schedule& schedule, std::uint64_t fingerprint) {
@@ -93,11 +93,12 @@ void ScheduleService::publish_record(const pb::Schedule& schedule) {
 }
 
 void ScheduleService::limit_tombstones(const std::string& tenant, Callback on_done) {
-  const auto entries = get_tenant_entries(tombstones_, tenant);
-  if (std::ranges::distance(entries) <= kMaxTenantScheduleCount) return on_done();
-  const ScheduleName name = std::ranges::min_element(entries, {}, [](const auto& entry) {
-                              return entry.second.deleted_unix_seconds();
-                            })->first;
+  const std::ptrdiff_t count = count_tenant_entries(tombstones_, tenant);
+  if (count <= kMaxTenantScheduleCount) return on_done();
+  const auto first = tombstones_.lower_bound({tenant, ""});
+  const auto get_time = [](const auto& entry) { return entry.second.deleted_unix_seconds(); };
+  const ScheduleName name =
+      std::ranges::min_element(first, std::next(first, count), {}, get_time)->first;
   tombstones_.erase(name);
   zone_.writer.write(RecordWriter::Priority::kRequest,
                      {.key = get_schedule_key(name), .is_delete = true}, std::move(on_done));
@@ -154,7 +155,7 @@ Status ScheduleService::check_schedule_count(const std::string& tenant) const {
                       "schedules need feature level 4, and zone {} has {}: finish its upgrade",
                       zone_.name, to_number(zone_.feature_level));
   }
-  if (std::ranges::distance(get_tenant_entries(schedules_, tenant)) >= kMaxTenantScheduleCount) {
+  if (count_tenant_entries(schedules_, tenant) >= kMaxTenantScheduleCount) {
     return make_error(StatusCode::kOutOfRange,
                       "tenant {} has its limit of {} schedules in this zone: delete one", tenant,
                       kMaxTenantScheduleCount);
@@ -179,12 +180,12 @@ Result<std::optional<pb::Schedule>> ScheduleService::plan_schedule(
   if (previous != nullptr && has_applied_call(*previous, fingerprint)) {
     const bool is_deleted = current == schedules_.end();
     const bool is_in_effect =
-        is_delete ? is_deleted
-                  : !is_deleted &&
-                        (requested.interval_seconds() == 0 ||
-                         requested.interval_seconds() == previous->interval_seconds()) &&
-                        (requested.keep_count() == 0 ||
-                         requested.keep_count() == previous->keep_count());
+        is_delete
+            ? is_deleted
+            : !is_deleted &&
+                  (requested.interval_seconds() == 0 ||
+                   requested.interval_seconds() == previous->interval_seconds()) &&
+                  (requested.keep_count() == 0 || requested.keep_count() == previous->keep_count());
     if (is_in_effect) return std::nullopt;
     return make_error(StatusCode::kAborted,
                       "this call was applied, and a later one has changed schedule {}: repeat it "
@@ -243,20 +244,20 @@ void ScheduleService::change_schedule(const AdminCallPointer& call) {
   const bool is_erased =
       (*planned)->deleted_unix_seconds() != 0 && zone_.feature_level < FeatureLevel::kLevel5;
   waiting_calls_.try_emplace(name.first);
-  zone_.writer.write(
-      RecordWriter::Priority::kRequest,
-      {.key = get_schedule_key(name),
-       .value = is_erased ? "" : (*planned)->SerializeAsString(),
-       .is_delete = is_erased},
-      [this, call, name, reply] {
-        publish_record(reply.schedule_page().entries(0).schedule());
-        start_runner();
-        call->send_reply(reply);
-        limit_tombstones(name.first, [this, tenant = name.first] {
-          const auto waiting = waiting_calls_.extract(tenant);
-          for (const AdminCallPointer& next : waiting.mapped()) change_schedule(next);
-        });
-      });
+  zone_.writer.write(RecordWriter::Priority::kRequest,
+                     {.key = get_schedule_key(name),
+                      .value = is_erased ? "" : (*planned)->SerializeAsString(),
+                      .is_delete = is_erased},
+                     [this, call, name, reply] {
+                       publish_record(reply.schedule_page().entries(0).schedule());
+                       start_runner();
+                       call->send_reply(reply);
+                       limit_tombstones(name.first, [this, tenant = name.first] {
+                         const auto waiting = waiting_calls_.extract(tenant);
+                         for (const AdminCallPointer& next : waiting.mapped())
+                           change_schedule(next);
+                       });
+                     });
 }
 
 pb::ControllerReply ScheduleService::list_schedules(const pb::ControllerRequest& request) const {

@@ -49,7 +49,7 @@ class ScheduleTest : public SnapshotZoneTest {
         pb::HeldSnapshot& held = hold_snapshot(node_id, id, "", entry.snapshot_id());
         *held.mutable_label() = entry.label();
         held.set_is_damaged(entry.snapshot_id() > first_damaged_id_ ||
- entry.label().name() == damaged_name_);
+                            entry.label().name() == damaged_name_);
       }
       if (const std::uint64_t pending_id = get_pending_snapshot_id(record); pending_id != 0) {
         hold_snapshot(node_id, id, "", pending_id).clear_label();
@@ -226,7 +226,8 @@ TEST_F(ScheduleTest, LateAndRepeatedCallsUndoNothing) {
 TEST_F(ScheduleTest, RepeatedCallsWithKeysUndoNoLaterChangeOrDeletion) {
   const auto format_update = [](int keep_count) {
     return fmt::format(
-        "idempotency_key: 'u{0}' schedule {{action: UPDATE schedule {{name: 's' keep_count: {0}}}}}",
+        "idempotency_key: 'u{0}' schedule {{action: UPDATE schedule {{name: 's' keep_count: "
+        "{0}}}}}",
         keep_count);
   };
   const std::string create = "idempotency_key: 'c' " + format_create("keep_count: 3");
@@ -337,8 +338,7 @@ TEST_F(ScheduleTest, VolumeThatJoinsAGroupIsSavedAtOnceAndIsNotCurrentBefore) {
 }
 
 TEST_F(ScheduleTest, SpacesAroundALabelsValueHideNoVolume) {
-  call_for_volume(
-      "volume {name: 'v'} update_volume {labels {entries {key: 'app' value: 'db '}}}");
+  call_for_volume("volume {name: 'v'} update_volume {labels {entries {key: 'app' value: 'db '}}}");
   create_schedule("keep_count: 1");
   run_for(5s);
   EXPECT_THAT(list_names(id_), testing::Not(SizeIs(0)));

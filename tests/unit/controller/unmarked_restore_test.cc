@@ -99,6 +99,7 @@ TEST_F(UnmarkedRestoreTest, DetachOutlivesAFailoverOfTheRestoredRecord) {
   const pb::VolumeConfig attached_config = get_node(NodeId(2)).configs.at(id_);
   call_for_volume("volume {name: 'v'} detach_volume {is_forced: true}");
   restore_with_paused_nodes(backup);
+  raise_version(2);
   get_node(NodeId(2)).configs[id_] = attached_config;
   resume_nodes({2});
   ASSERT_TRUE(get_node(NodeId(2)).is_primary(id_));

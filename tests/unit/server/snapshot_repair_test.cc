@@ -247,9 +247,9 @@ TEST_F(SharedBadBlockTest, SnapshotOfAKnownBadBlockIsNeverReportedAsIntact) {
   corrupt_blocks(1, 'a');
   ASSERT_EQ(read_value(volume_, kFirst), std::nullopt);
   world.run_for(2s);
-  create_snapshot(2);
+  request_snapshot(2);
   for (const std::size_t index : {0, 1}) {
-    ASSERT_NE(get_store(index).find_snapshot({kVolumeId, SnapshotId(2)}), nullptr);
+    ASSERT_TRUE(world.run_until([&] { return get_report(index).snapshots_size() == 2; }, 5s));
     EXPECT_EQ(find_cut_id(index, 2), 0);
   }
 }
