@@ -64,6 +64,17 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A block in zone {{ $labels.zone }} is bad on both replicas.
+      - alert: BulkheadReplicasDiffer
+        expr: sum by (zone) (bulkhead_server_conflicts) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The members of a volume in zone {{ $labels.zone }} differ, and some of its reads fail.
+      - alert: BulkheadReplicasUncompared
+        expr: max by (zone) (min_over_time(bulkhead_server_uncompared_replicas[1d])) > 0
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: Replicas in zone {{ $labels.zone }} await their comparison, which lengthens a failover.
       - alert: BulkheadCopyKept
         # The other reasons end when the members recover, unless one has been away for long.
         expr: >-

@@ -32,6 +32,20 @@ tests:
           - {labels: '{alertname="BulkheadVolumesExposed",zone="a"}', value: 1}
           - {labels: '{alertname="BulkheadBlocksLost",zone="a"}', value: 1}
 
+  - name: comparisons
+    interval: 5m
+    input_series:
+      - {series: 'bulkhead_server_conflicts{zone="a"}', values: 64x320}
+      - {series: 'bulkhead_server_conflicts{zone="b"}', values: 0x320}
+      - {series: 'bulkhead_server_uncompared_replicas{zone="a"}', values: 3x320}
+      - {series: 'bulkhead_server_uncompared_replicas{zone="b"}', values: 3x100 0x100 1x120}
+    promql_expr_test:
+      - expr: group by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples:
+          - {labels: '{alertname="BulkheadReplicasDiffer",zone="a"}', value: 1}
+          - {labels: '{alertname="BulkheadReplicasUncompared",zone="a"}', value: 1}
+
   - name: awaited servers
     interval: 30s
     input_series:

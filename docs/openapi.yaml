@@ -409,6 +409,26 @@ paths:
       description: Fails while the volume is unavailable.
       requestBody: *copy_selector
       responses: {"200": *empty, default: *error}
+  /v1/volumes/{volume_id}/resolve-conflicts:
+    parameters: [*timeout, *volume_id]
+    post: &resolve_conflicts
+      operationId: resolve_conflicts
+      summary: Keep one member's version of the blocks and snapshots in which the members differ (operators)
+      description: Answers 503 while the members are still at work. A repetition is safe.
+      parameters: [*revision]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [server, epoch]
+              properties:
+                server: {type: string, description: The member whose version stays}
+                epoch: {type: integer, description: The segment's present epoch}
+                segment: {type: integer, minimum: 0, default: 0}
+      responses: {"200": *empty, default: *error}
   /v1/zones/{zone}/volumes/{name}:
     parameters: [*timeout, *zone, &name {$ref: "#/components/parameters/Name"}]
     get: {<<: *get_volume, operationId: get_volume_by_name}
@@ -447,6 +467,9 @@ paths:
   /v1/zones/{zone}/volumes/{name}/discard-copy:
     parameters: [*timeout, *zone, *name]
     post: {<<: *discard_copy, operationId: discard_copy_by_name}
+  /v1/zones/{zone}/volumes/{name}/resolve-conflicts:
+    parameters: [*timeout, *zone, *name]
+    post: {<<: *resolve_conflicts, operationId: resolve_conflicts_by_name}
   /v1/zones/{zone}/events:
     parameters: [*timeout, *zone]
     get:
@@ -1382,6 +1405,9 @@ components:
         bad_block_count:
           type: integer
           description: Blocks that a member cannot read and has not yet repaired. Reads of them may wait or fail
+        conflict_count:
+          type: integer
+          description: The blocks among those, and the snapshots, in which the members differ. Reads of them fail
         attached_host: {type: [string, "null"], description: Null once the last attachment is fenced}
         attached_agent_id: {type: [string, "null"]}
         migration:
@@ -1782,6 +1808,7 @@ components:
           hidden_copy_count: {type: integer, description: The further copies that the server has set aside. The next is listed once this one is gone}
           last_sequence: {type: integer, description: The sequence number of the copy's last write}
           size_bytes: *count
+          is_compared: {type: [boolean, "null"], description: "Of a standby. If false, it may have data that was zeroed, because it has not been compared with a member"}
           current_at: {type: [string, "null"], format: date-time, description: "Of a standby, which has every write that had been acknowledged by then"}
     Explanation:
       type: object

@@ -202,6 +202,7 @@ JsonView render_volume(const std::string& zone, const pb::Volume& volume) {
        {"segments", render_segments(zone, volume)},
        {"is_relayed", volume.is_relayed()},
        {"bad_block_count", volume.bad_block_count()},
+       {"conflict_count", volume.conflict_count()},
        {"client_wait_seconds", volume.client_wait_seconds()},
        {"attached_host", volume.is_attached() ? JsonView(volume.attached_host()) : JsonView()},
        {"attached_agent_id", render_optional_text(volume.agent_id())},
@@ -259,6 +260,8 @@ JsonView render_kept_copies(const pb::Volume& volume) {
         {"hidden_copy_count", copy.hidden_copies_size()},
         {"last_sequence", copy.last_sequence()},
         {"size_bytes", copy.size_bytes()},
+        {"is_compared",
+         copy.reason() == pb::KeptCopy::STANDBY ? JsonView(copy.is_compared()) : JsonView()},
         {"current_at",
          copy.reason() == pb::KeptCopy::STANDBY
              ? JsonView(format_wall_time(WallTime(std::chrono::milliseconds(copy.unix_time_ms()))))

@@ -293,6 +293,18 @@ Status discard_copy(const CallPointer& call) {
   return send_volume_request(call, std::move(target), respond_with_empty_object);
 }
 
+Status resolve_conflicts(const CallPointer& call) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, make_volume_request(*call));
+  pb::CopySelector& selector = *target.request.mutable_resolve_conflicts();
+  JsonReader body = JsonReader::parse(call->request.body);
+  selector.set_server_name(body.get_string("server"));
+  body.record_error(check_printable("server", selector.server_name(), kMaxHostLength));
+  selector.set_member_epoch(body.get_count("epoch"));
+  selector.set_segment_index(body.get_count("segment", 0));
+  BULKHEAD_RETURN_IF_ERROR(body.finish());
+  return send_volume_request(call, std::move(target), respond_with_empty_object);
+}
+
 void send_priority(const CallPointer& call, ZoneClient& zone, VolumeId id, bool is_prioritized) {
   call->subject_id = format_volume_id(zone.get_name(), id);
   pb::PlacementRequest request;
@@ -356,6 +368,8 @@ void add_volume_routes(Router& router) {
     router.add_route({"POST", path + "/move", Access::kOperator, move_volume});
     router.add_route({"GET", path + "/kept-copies", Access::kOperator, list_kept_copies});
     router.add_route({"POST", path + "/promote", Access::kOperator, promote_copy, {"revision"}});
+    router.add_route(
+        {"POST", path + "/resolve-conflicts", Access::kOperator, resolve_conflicts, {"revision"}});
     router.add_route({"POST", path + "/discard-copy", Access::kOperator, discard_copy});
   }
 }

@@ -1,4 +1,4 @@
-// Commands that promote or discard a copy that a server has kept.
+// Commands that promote or discard a copy that a server has kept, or choose between the members'.
 
 #include <fmt/format.h>
 
@@ -95,6 +95,11 @@ std::string describe_promotion_loss(const json& explanation, const json& copy) {
         "a member returns",
         format_field(copy, "current_at"), format_field(copy, "last_sequence"));
   }
+  if (copy.at("reason") == "standby" && copy.value("is_compared", json()) != true) {
+    text +=
+        "; this standby has not been compared with a member, so if release 0.5.0 built it, a "
+        "range that was zeroed may have its earlier data";
+  }
   const json& newest = *std::ranges::find(explanation.at("kept_copies"), copy.at("segment"),
                                           [](const json& other) { return other.at("segment"); });
   if (newest != copy) {
@@ -167,6 +172,36 @@ Status discard_copy(const CliSession& session) {
                       fmt::format("Discarded the copy on {}.", format_field(copy, "server")));
 }
 
+Status resolve_conflicts(const CliSession& session) {
+  BULKHEAD_ASSIGN_OR_RETURN(target, resolve_volume(session, UncertainName::kRefuse));
+  BULKHEAD_ASSIGN_OR_RETURN(volume, session.api.call({"GET", target}));
+  const json& segments = volume.at("segments");
+  int segment_index = 0;
+  BULKHEAD_RETURN_IF_ERROR(session.arguments.parse_into(
+      "--segment", make_integer_parser(0, static_cast<int>(segments.size()) - 1), segment_index));
+  if (segments.size() > 1 && !session.arguments.has("--segment")) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "{} has {} segments\nSelect one with --segment. Its servers log `the members differ`.",
+        get_qualified_name(volume), segments.size());
+  }
+  const std::string server = session.arguments.get_text("--keep");
+  if (!session.arguments.has("--accept-data-loss")) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the version on {} would replace the other member's in every block and "
+                      "snapshot of {} in which they differ\nRepeat this with --accept-data-loss.",
+                      server, get_qualified_name(volume));
+  }
+  const json choice{{"server", server},
+                    {"segment", segment_index},
+                    {"epoch", segments.at(segment_index).at("epoch")}};
+  BULKHEAD_RETURN_IF_ERROR(
+      change_volume(session, volume, "POST", "/resolve-conflicts", choice).status());
+  return print_result(session.arguments, choice,
+                      fmt::format("Both members of {} now have the version of {}.",
+                                  get_qualified_name(volume), server));
+}
+
 }  // namespace
 
 CommandList list_kept_copy_commands() {
@@ -192,6 +227,17 @@ CommandList list_kept_copy_commands() {
                         "--accept-data-loss",
                         discard_parameters},
                        discard_copy),
+      make_api_command(
+          {"volume resolve-conflicts",
+           "Keep one member's version where the two differ",
+           "volume resolve-conflicts a/db --keep a-server-2 --accept-data-loss",
+           {make_volume_parameter(),
+            make_zone_filter_parameter(),
+            make_tenant_parameter(),
+            {"--keep", kRequired, "SERVER", "The member whose version stays"},
+            {"--segment", kOptional, "INDEX", "Required for a segmented volume"},
+            {"--accept-data-loss", kFlag, "", "Without it, only say what would be lost"}}},
+          resolve_conflicts),
   };
 }
 

@@ -323,6 +323,13 @@ std::string format_explanation(const json& explanation) {
         "log\n`bad on both replicas` for one that is lost.\n",
         bad_blocks);
   }
+  if (const auto count = volume.value("conflict_count", std::uint64_t{0}); count > 0) {
+    text += fmt::format(
+        "Its members differ in {} blocks or snapshots. Reads of those fail and new snapshots are\n"
+        "refused, until the blocks are overwritten or an operator chooses a version. Both servers\n"
+        "log `the members differ`.\n  bulkhead volume resolve-conflicts {} --keep SERVER\n",
+        count, format_field(volume, "id"));
+  }
   for (const json& server : explanation.value("absent_former_members", json::array())) {
     text += fmt::format(
         "{0} is down, and may hold the last copy of a bad block as a former member. Reads of such\n"

@@ -15,7 +15,8 @@ bool needs_operator(const pb::ControllerRequest& request) {
   return request.has_list_top_volumes() || (request.has_list_events() && !request.has_volume()) ||
          request.has_list_nodes() || request.has_remove_server() ||
          request.has_list_kept_copies() || request.has_promote_copy() ||
-         request.has_discard_copy() || request.has_set_default_layout() || request.has_witness() ||
+         request.has_discard_copy() || request.has_resolve_conflicts() ||
+         request.has_set_default_layout() || request.has_witness() ||
          request.has_set_zone_encryption() || request.has_poll_backups();
 }
 

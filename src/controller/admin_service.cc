@@ -53,6 +53,8 @@ void AdminService::handle_call(const AdminCallPointer& call) {
     case Request::kListKeptCopies:
     case Request::kDiscardCopy:
       return handle_kept_copy_call(call);
+    case Request::kResolveConflicts:
+      return resolve_conflicts(call);
     case Request::kLocateVolume:
       return locate_volume(call);
     case Request::kRemoveServer:

@@ -86,7 +86,10 @@ class AdminService {
   // Takes one step, and then locates the volume again.
   void grant_write_access(const AdminCallPointer& call, const pb::VolumeRecord& current);
   void handle_kept_copy_call(const AdminCallPointer& call);
-  void wait_for_discard(const AdminCallPointer& call, const std::function<bool()>& is_discarded);
+  void resolve_conflicts(const AdminCallPointer& call);
+  // Replies once `is_applied`, or with `pending_reason` shortly before the deadline.
+  void wait_for_servers(const AdminCallPointer& call, const std::function<bool()>& is_applied,
+                        const char* pending_reason);
   // For a client that has seen a lost handover. Then locates the volume again.
   void raise_attachment_number(const AdminCallPointer& call, VolumeId id);
   [[nodiscard]] bool has_latest_attachment(const pb::VolumeRecord& record) const;

@@ -4,6 +4,7 @@
 #include "controller/state/completion_counter.h"
 #include "controller/state/etcd_keys.h"
 #include "controller/status/zone_views.h"
+#include "controller/volumes/conflict_rules.h"
 #include "controller/volumes/encryption_rules.h"
 #include "controller/volumes/kept_copies.h"
 #include "controller/volumes/volume_rules.h"
@@ -39,19 +40,38 @@ void AdminService::handle_kept_copy_call(const AdminCallPointer& call) {
     return count_matching_copies(node, copy) < old_count;
   };
   // The fence ends at once if the node has registered and has no lease yet.
-  nodes_.get_channel(*node_id).fence(
-      id, [this, call, is_discarded](bool) { wait_for_discard(call, is_discarded); });
+  nodes_.get_channel(*node_id).fence(id, [this, call, is_discarded](bool) {
+    wait_for_servers(call, is_discarded, "the server has not confirmed the discard: retry");
+  });
 }
 
-void AdminService::wait_for_discard(const AdminCallPointer& call,
-                                    const std::function<bool()>& is_discarded) {
+// The members keep the choice only in memory, so each retry sends it again.
+void AdminService::resolve_conflicts(const AdminCallPointer& call) {
+  const auto record = find_volume(call->get_request());
+  if (!record.ok()) return reply_after_confirmation(call, record.status());
+  const auto choice = plan_conflict_choice(zone_, **record, call->get_request());
+  if (!choice.ok()) return reply_after_confirmation(call, choice.status());
+  const VolumeId id(choice->volume_id());
+  const pb::VolumeRecord& pair = *zone_.volumes.find(id);
+  const std::array member_ids{NodeId(pair.primary_node_id()), NodeId(pair.mirror_node_id())};
+  for (const NodeId node_id : member_ids) nodes_.get_channel(node_id).push_conflict_choice(*choice);
+  const auto is_resolved = [this, id, member_ids] {
+    return std::ranges::none_of(member_ids, [&](NodeId node_id) {
+      return zone_.nodes.get_node(node_id).conflict_counts.contains(id);
+    });
+  };
+  wait_for_servers(call, is_resolved, "the members are still resolving the conflicts: retry");
+}
+
+void AdminService::wait_for_servers(const AdminCallPointer& call,
+                                    const std::function<bool()>& is_applied,
+                                    const char* pending_reason) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(50);
-  if (is_discarded()) return call->send_reply(pb::ControllerReply());
+  if (is_applied()) return call->send_reply(pb::ControllerReply());
   if (call->get_remaining_time() <= 4 * kPollInterval)
-    return call->send_reply(
-        absl::UnavailableError("the server has not confirmed the discard: retry"));
-  runtime_.schedule(kPollInterval, scope_.wrap([this, call, is_discarded] {
-    wait_for_discard(call, is_discarded);
+    return call->send_reply(absl::UnavailableError(pending_reason));
+  runtime_.schedule(kPollInterval, scope_.wrap([this, call, is_applied, pending_reason] {
+    wait_for_servers(call, is_applied, pending_reason);
   }));
 }
 

@@ -396,6 +396,11 @@ void StatusReporter::describe_task(const Task& task, pb::RecoveryEntry& entry, T
   if (task.assignment) {
     entry.set_target_server(zone.get_node(task.assignment->target).get_server_name());
   }
+  if (entry.is_active() && task.assignment->is_comparing) {
+    entry.set_explanation(
+        "Its target has a copy that was never compared with a member, so their checksums are "
+        "compared first.");
+  }
   if (entry.is_active()) {
     entry.set_estimated_seconds(static_cast<double>(entry.remaining_bytes()) /
                                 static_cast<double>(entry.bytes_per_second()));

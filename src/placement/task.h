@@ -103,6 +103,7 @@ struct Assignment {
   std::uint64_t usable_rate = 0;   // See CopyReport.usable_bytes_per_second.
   bool is_cutting_over = false;
   bool has_target_answered = false;
+  bool is_comparing = false;
   pb::CopyReport::StreamState stream_state = pb::CopyReport::NO_STREAM;
   pb::CopyGrant::Purpose purpose = pb::CopyGrant::REMIRROR;  // Of the last planned grant.
   NodeHealth target_health =

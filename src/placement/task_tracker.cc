@@ -359,6 +359,7 @@ void TaskTracker::apply_progress(Task& task, const pb::CopyReport& copy, Time no
   const bool has_stream_changed = task.is_standby() && stream != new_stream;
   stream = new_stream;
   assignment.usable_rate = copy.usable_bytes_per_second();
+  assignment.is_comparing = copy.is_comparing();
   const std::uint64_t previous_bytes = assignment.remaining_bytes;
   // Until the target has listed its chunks the source reports everything, even with a standby.
   if (copy.remaining_bytes() < task.stored_bytes || previous_bytes >= task.stored_bytes) {

@@ -62,6 +62,20 @@ std::vector<std::uint64_t> list_inherited_blocks(const Store& store, const Repli
   return offsets;
 }
 
+std::optional<std::uint64_t> find_conflict(const Store& store, const Replica& member,
+                                           ByteRange range) {
+  constexpr std::size_t kPageSize = 256;
+  while (member.get_conflict_count() > 0 && range.length > 0) {
+    const std::vector<BadBlock> blocks = store.list_bad_blocks(member.get_id(), range, kPageSize);
+    const auto found = std::ranges::find(blocks, kConflictOrigin, &BadBlock::origin);
+    if (found != blocks.end()) return found->offset;
+    if (blocks.size() < kPageSize) break;
+    const std::uint64_t offset = blocks.back().offset + kBlockSize;
+    range = {offset, range.get_end() - offset};
+  }
+  return std::nullopt;
+}
+
 // The last cutover's source and candidate are the members, which can be asked.
 bool may_have_been_read(const Replica& member, const BlockOrigin& origin) {
   const PairHistory history = member.get_history().include_ancestry();

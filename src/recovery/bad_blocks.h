@@ -23,6 +23,10 @@ bool is_from_earlier_pair(const Replica& replica, const BlockOrigin& origin);
 // The offsets in `range` that have such a mark. Their content is undecided, even if it can be read.
 std::vector<std::uint64_t> list_inherited_blocks(const Store& store, const Replica& member,
                                                  ByteRange range);
+// The first block in `range` in which the member differs from its peer. Only a write removes such a
+// mark.
+std::optional<std::uint64_t> find_conflict(const Store& store, const Replica& member,
+                                           ByteRange range);
 // Whether a member that has since been removed may have been able to read a block of `origin`. Only
 // a cutover with a program of format 2 can leave a member without the mark.
 bool may_have_been_read(const Replica& member, const BlockOrigin& origin);

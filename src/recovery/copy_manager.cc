@@ -20,7 +20,8 @@ Duration get_cutover_timeout(const CopySource& copy) {
 
 CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
                          const Lease& lease, IoScheduler& scheduler, BandwidthAccount& account,
-                         DelayProber& prober, std::uint64_t mtu, Handlers handlers)
+                         DelayProber& prober, ChecksumReader& checksum_reader,
+                         ComparisonPacer& comparison_pacer, std::uint64_t mtu, Handlers handlers)
     : context_{.runtime = runtime,
                .store = store,
                .replicas = replicas,
@@ -28,6 +29,8 @@ CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
                .lease = lease,
                .account = account,
                .prober = prober,
+               .checksum_reader = checksum_reader,
+               .comparison_pacer = comparison_pacer,
                .mtu = mtu,
                .limit_writes = std::move(handlers.limit_writes),
                .on_state_change =
@@ -36,6 +39,7 @@ CopyManager::CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas,
                      handlers_.on_report_change();
                    },
                .can_stream = std::move(handlers.can_stream),
+               .can_compare_standbys = std::move(handlers.can_compare_standbys),
                .read_queues = {scheduler, IoKind::kRead},
                .streams = {runtime, account, mtu}},
       handlers_(std::move(handlers)),

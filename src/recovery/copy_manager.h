@@ -16,11 +16,13 @@ class CopyManager {
     Callback on_report_change;
     absl::AnyInvocable<void(Replica&, std::uint64_t)> limit_writes;  // See CopyContext.
     absl::AnyInvocable<bool()> can_stream;                           // Likewise.
+    absl::AnyInvocable<bool()> can_compare_standbys;
   };
 
   CopyManager(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links,
               const Lease& lease, IoScheduler& scheduler, BandwidthAccount& account,
-              DelayProber& prober, std::uint64_t mtu, Handlers handlers);
+              DelayProber& prober, ChecksumReader& checksum_reader,
+              ComparisonPacer& comparison_pacer, std::uint64_t mtu, Handlers handlers);
 
   void set_compression(bool is_enabled) { context_.compresses_pieces = is_enabled; }
   void set_stream_memory(std::uint64_t byte_count) {

@@ -206,6 +206,7 @@ pb::CopyReport CopySource::get_report() const {
   report.set_remaining_bytes(is_listed ? sender_->get_remaining_bytes()
                                        : context_.store.get_stored_bytes(pair_id_));
   if (stream_) report.set_remaining_bytes(report.remaining_bytes() + stream_->get_queued_bytes());
+  report.set_is_comparing(!is_begun_as_standby_ && needs_comparison());
   if (is_streaming()) {
     report.set_stream_state(stream_->find_lagging_write_rate() ? pb::CopyReport::LAGGING
                                                                : pb::CopyReport::CURRENT);
@@ -251,7 +252,7 @@ void CopySource::run_step() {
   if (state_ != State::kIdle && is_attempt_outdated(replica)) restart_copy(Duration::zero());
   // A target with a slow disk answers pings, which must not stop the failure detector for good.
   if (is_list_requested_ || state_ == State::kFinishing || unacknowledged_bytes_ > 0 ||
-      (finder_ && finder_->is_busy())) {
+      (finder_ && finder_->is_busy()) || (comparer_ && comparer_->is_awaiting_reply())) {
     link_->expect_reply();
     schedule_step(kPollInterval);
   }
@@ -261,6 +262,7 @@ void CopySource::run_step() {
       !(stream_ && stream_->is_blocking_passes()))
     send_data();
   if (state_ == State::kCopying) update_stream(replica);
+  if (state_ == State::kCopying) advance_comparison(replica);
   if (state_ == State::kCopying) throttle_writer(replica);
   if (state_ == State::kCopying && should_seal(replica) && !search_next_marked_block() &&
       !wait_for_repairs(replica)) {
@@ -270,6 +272,59 @@ void CopySource::run_step() {
       (has_sent_everything() || is_bug_injected("promote_incomplete_copy"))) {
     finish_copy(replica);
   }
+}
+
+bool CopySource::needs_comparison() const {
+  return comparer_ ? !comparer_->is_finished()
+                   : compared_end_index_.value_or(kMaxChunkCount) < kMaxChunkCount;
+}
+
+void CopySource::advance_comparison(Replica& replica) {
+  if (!comparer_) {
+    if (!needs_comparison() || (is_begun_as_standby_ && !context_.can_compare_standbys())) return;
+    comparer_ = std::make_unique<CopyComparer>(
+        context_.checksum_reader, is_begun_as_standby_ ? &context_.comparison_pacer : nullptr,
+        context_.store, context_.replicas, *compared_end_index_,
+        CopyComparer::Handlers{
+            .list_queued_ranges =
+                [this] {
+                  return stream_ ? stream_->list_queued_ranges() : std::vector<ByteRange>();
+                },
+            .resend_range =
+                [this](ByteRange range) {
+                  if (stream_) stream_->stop();
+                  sender_->get_schedule().add_write(range,
+                                                    find_replica()->get_stored().last_sequence);
+                },
+            .try_send_request = std::bind_front(&CopySource::try_send_checksum_request, this),
+            .on_progress = [this] { schedule_step(); }});
+  }
+  // A dirty block differs too, and is then sent twice. The writer of a moving volume may never
+  // pause.
+  const bool is_sent = !next_piece_ && sender_->is_finished();
+  comparer_->advance(
+      replica, is_sent,
+      is_sent || (!is_begun_as_standby_ && sender_->get_schedule().has_finished_pass()),
+      pacer_.get_piece_size());
+}
+
+// A standby's grant is for its stream, and the ComparisonPacer has admitted its request.
+bool CopySource::try_send_checksum_request(const pb::ChecksumRequest& request) {
+  pb::PeerMessage message = make_peer_message(pair_id_, copy_id_);
+  *message.mutable_checksum_request() = request;
+  if (is_begun_as_standby_) {
+    link_->send(message);
+  } else if (!has_grant()) {
+    return false;
+  } else if (const Duration delay = pacer_.get_delay(context_.runtime.get_time());
+             delay > Duration::zero()) {
+    schedule_step(std::min(delay, kPollInterval));
+    return false;
+  } else {
+    send_message(message);
+  }
+  schedule_step(kPollInterval);
+  return true;
 }
 
 // An export and a rebuild of etcd use a standby's config, above all its wrapped key. Any other copy
@@ -308,6 +363,7 @@ void CopySource::finish_copy(Replica& replica) {
     *finish.mutable_snapshot_progress() = replica.get_record().snapshot_progress();
   if (!is_bug_injected("copy_hides_omitted_trims"))
     finish.set_last_omitted_trim(sender_->get_schedule().get_last_omitted_trim());
+  finish.set_is_compared(compared_end_index_.has_value());
   finish.set_is_freshly_read(!is_reusing_data());
   send_message(message);
   set_state(State::kFinishing);
@@ -333,6 +389,7 @@ void CopySource::begin_copy(Replica& replica) {
   pb::BeginCopy& begin = *message.mutable_begin_copy();
   *begin.mutable_config() = replica.get_config();
   begin.set_is_standby(is_begun_as_standby_);
+  begin.set_can_compare(true);
   *begin.mutable_history() = replica.get_history().get_list();
   begin.set_last_sequence(replica.get_stored().last_sequence);
   begin.set_committed_sequence(replica.get_stored().committed_sequence);
@@ -509,7 +566,8 @@ bool CopySource::search_next_marked_block() {
       pair_id_, {next_searched_offset_, kMaxVolumeSize}, kMaxMarksPerPiece);
   for (const BadBlock& block : blocks) {
     next_searched_offset_ = block.offset + kBlockSize;
-    if (sender_->get_bad_blocks().contains(block.offset)) continue;
+    if (sender_->get_bad_blocks().contains(block.offset) || block.origin == kConflictOrigin)
+      continue;
     finder_->find_block(block.offset, [](const Buffer&) {});
     return true;
   }
@@ -553,6 +611,7 @@ std::optional<ChunkSender::Piece> CopySource::take_marks() {
 // Only the controller lifts a seal, so without it a seal would block a rejoin.
 bool CopySource::can_seal(const Replica& replica) const {
   return grant_.purpose() != pb::CopyGrant::STANDBY && has_grant() && !replica.is_sealed() &&
+         !needs_comparison() &&
          context_.lease.covers_volume(replica.get_id(), context_.runtime.get_time()) &&
          link_->get_state() == PeerLink::State::kUp && !link_->is_peer_disk_slow();
 }
@@ -641,6 +700,11 @@ void CopySource::handle_message(const pb::PeerMessage& message, Buffer payload) 
   if (message.has_chunk_list() && is_list_requested_)
     return handle_chunk_list(message.chunk_list());
   if (message.has_block_reply() && finder_) finder_->handle_reply(std::move(payload));
+  if (message.has_checksum_reply() && comparer_) {
+    if (!is_begun_as_standby_)
+      pacer_.charge_message(message.ByteSizeLong(), context_.runtime.get_time());
+    comparer_->handle_reply(message.checksum_reply());
+  }
   if (message.has_copy_completed() && state_ == State::kFinishing) {
     complete_copy();
   }
@@ -660,6 +724,7 @@ void CopySource::handle_chunk_list(const pb::ChunkList& list) {
   if (!sender_->get_schedule().add_candidate_list(list)) return restart_copy(kRetryDelay);
   if (state_ == State::kListing) {
     if (context_.compresses_pieces) compressor_.emplace();
+    if (list.has_compared_end_index()) compared_end_index_ = list.compared_end_index();
     if (list.accepts_block_queries()) {
       finder_ = std::make_unique<LostBlockFinder>(context_.store, context_.replicas,
                                                   *find_replica(), [this] { schedule_step(); });
@@ -683,6 +748,8 @@ void CopySource::restart_copy(Duration delay) {
   attempt_scope_.cancel();
   is_flushing_ = false;
   finder_.reset();
+  comparer_.reset();
+  compared_end_index_.reset();
   next_searched_offset_ = 0;
   stream_.reset();
   assign_rate();

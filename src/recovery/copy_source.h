@@ -6,6 +6,7 @@
 #include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
 #include "recovery/chunk_sender.h"
+#include "recovery/copy_comparer.h"
 #include "recovery/delay_prober.h"
 #include "recovery/lost_block_finder.h"
 #include "recovery/pacer.h"
@@ -27,12 +28,15 @@ struct CopyContext {
   const Lease& lease;
   BandwidthAccount& account;
   DelayProber& prober;
+  ChecksumReader& checksum_reader;
+  ComparisonPacer& comparison_pacer;
   std::uint64_t mtu = 0;
   // Has the pair's primary hold the volume's writer to a rate, in bytes per second.
   absl::AnyInvocable<void(Replica&, std::uint64_t)> limit_writes;
   // A copy has reached a state that placement or the controller should hear of.
   absl::AnyInvocable<void(PairId)> on_state_change;
-  absl::AnyInvocable<bool()> can_stream;  // Whether the zone's feature level permits it.
+  absl::AnyInvocable<bool()> can_stream;            // Whether the zone's feature level permits it.
+  absl::AnyInvocable<bool()> can_compare_standbys;  // Likewise.
   bool compresses_pieces = true;
   std::uint64_t copied_bytes = 0;  // As sent, so after compression.
   std::uint64_t wire_bytes = 0;    // With the protocol's overhead.
@@ -92,6 +96,10 @@ class CopySource {
   void assign_rate();
   void update_stream(Replica& replica);
   void handle_stream_lag();
+  // Whether the candidate has yet to be compared, which a standby is only in the background.
+  [[nodiscard]] bool needs_comparison() const;
+  void advance_comparison(Replica& replica);
+  bool try_send_checksum_request(const pb::ChecksumRequest& request);
   void run_step();
   void begin_copy(Replica& replica);
   void send_changed_config(const Replica& replica);
@@ -150,6 +158,9 @@ class CopySource {
   std::unique_ptr<StandbyStream> stream_;    // It observes the writes in the sender's place.
   std::unique_ptr<LostBlockFinder> finder_;  // If the candidate may have such a block.
   std::uint64_t next_searched_offset_ = 0;   // Among the marks.
+  // See ChunkList.compared_end_index. Empty if the candidate cannot be compared.
+  std::optional<std::uint64_t> compared_end_index_;
+  std::unique_ptr<CopyComparer> comparer_;
   CallbackScope attempt_scope_;
   std::optional<ChunkSender::Piece> next_piece_;
   Time next_piece_due_at_;

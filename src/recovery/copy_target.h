@@ -8,6 +8,7 @@
 #include "common/callback_scope.h"
 #include "protocol/membership.pb.h"
 #include "protocol/recovery.pb.h"
+#include "recovery/checksum_reader.h"
 #include "recovery/copy_inbox.h"
 #include "recovery/dirty_chunk_lister.h"
 #include "replication/replica_table.h"
@@ -20,7 +21,7 @@ class CopyTarget {
  public:
   // `query_configs` asks the controller for the present configs of volumes.
   CopyTarget(Runtime& runtime, Store& store, ReplicaTable& replicas, InboundPeers& inbound,
-             IoScheduler& scheduler,
+             IoScheduler& scheduler, ChecksumReader& checksum_reader,
              absl::AnyInvocable<void(const std::vector<PairId>&)> query_configs,
              absl::AnyInvocable<void(const pb::Proposal&)> send_proposal);
 
@@ -64,6 +65,7 @@ class CopyTarget {
   Replica* find_copy_replica(PairId id, NodeId source, std::uint64_t copy_id);
   void start_chunk_list(const Replica& replica, std::uint64_t first_index);
   void continue_chunk_list(PairId id, bool is_first_list);
+  void answer_checksum_request(Replica& replica, const pb::ChecksumRequest& request);
   bool install_data(Replica& replica, CopyInbox::Entry& entry);
   bool install_piece(Replica& replica, CopyInbox::Entry& entry);
   bool install_batch(Replica& replica, CopyInbox::Entry& entry);
@@ -97,6 +99,7 @@ class CopyTarget {
   ReplicaTable& replicas_;
   InboundPeers& inbound_;
   IoScheduler& scheduler_;
+  ChecksumReader& checksum_reader_;
   absl::AnyInvocable<void(const std::vector<PairId>&)> query_configs_;
   absl::AnyInvocable<void(const pb::Proposal&)> send_proposal_;
   std::map<PairId, Candidate> candidates_;

@@ -60,7 +60,8 @@ void LostBlockFinder::handle_reply(Buffer payload) {
   if (!is_lost_content(payload, lost_checksum_)) return finish_search({});
   Replica* source = find_source();
   if (source != nullptr && source->is_intact() && !source->is_sealed() && !is_overwritten_ &&
-      list_inherited_blocks(store_, *source, range_).empty()) {
+      list_inherited_blocks(store_, *source, range_).empty() &&
+      !find_conflict(store_, *source, range_)) {
     spdlog::warn("volume {}: repaired the block at offset {} from a copy",
                  format_volume_id(pair_id_), range_.offset);
     replicas_.replace_bad_block(*source, range_.offset, {.data = payload},

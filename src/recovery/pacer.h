@@ -50,6 +50,9 @@ class Pacer {
     return std::min(delay, kPieceDuration);
   }
 
+  // Unlike get_delay(), it asks for no higher rate.
+  [[nodiscard]] bool is_ready(Time now) const { return bucket_.get_delay(now) == Duration::zero(); }
+
   void charge_message(std::uint64_t size, Time now) {
     bucket_.consume(static_cast<double>(compute_wire_size(size)), now);
     if (account_ != nullptr) account_->reserve_bytes(compute_wire_size(size), now);

@@ -14,7 +14,8 @@ constexpr Duration kMaxPause = std::chrono::seconds(16);
 
 void RepairScheduler::update_replica(PairId id) {
   Replica* replica = replicas_.find_replica(id);
-  if (replica == nullptr || !replica->is_intact() || replica->get_bad_block_count() == 0) {
+  if (replica == nullptr || !replica->is_intact() ||
+      replica->get_bad_block_count() == replica->get_conflict_count()) {
     passes_.erase(id);
     if (replica != nullptr && replica->is_intact() &&
         replica->get_record().audit() == pb::AUDIT_REPAIRING) {
@@ -64,7 +65,8 @@ bool RepairScheduler::advance_pass(Replica& replica, Pass& pass) {
     // The peer lacks the write, so a request would only use the rate of the rejoin that sends it.
     const bool awaits_rejoin = has_peer && !replica.is_paired() &&
                                replica.find_uncommitted_write({block.offset, kBlockSize}) != 0;
-    if (!awaits_rejoin && !repairer_.try_repair(replica, block.offset, /*is_first_attempt=*/false))
+    if (!awaits_rejoin && block.origin != kConflictOrigin &&
+        !repairer_.try_repair(replica, block.offset, /*is_first_attempt=*/false))
       return false;
     pass.next_offset = block.offset + kBlockSize;
     last_served_id_ = id;

@@ -111,6 +111,7 @@ void Repairer::confirm_bad_block(const BlockAddress& address, ReadResult content
   Repair& repair = repairs_.at(address);
   Replica* replica = find_replica(address, repair);
   if (replica == nullptr) return finish_repair(address, true);
+  if (find_conflict(store_, *replica, repair.range)) return finish_repair(address, false);
   if (content.bad_blocks.empty() &&
       !list_inherited_blocks(store_, *replica, repair.range).empty()) {
     repair.exact_block = std::move(content.data);

@@ -118,6 +118,10 @@ void SnapshotSource::start_list(const std::shared_ptr<Job>& job) {
   pb::CutRequest request = job->request.cut_request();
   const std::optional<ImageId> image = index_.find_cut(request.cut_id());
   if (!image) return finish_job(*job, {});
+  // The receiver would serve one of two versions as the only one.
+  if (const auto* held = index_.find_snapshot(*image);
+      held != nullptr && held->conflict_length() != 0)
+    return finish_job(*job, {});
   pb::CutReply reply;
   if (const auto cut_id =
           find_nearer_base(store_, index_, PairId(job->request.volume_id()), request)) {

@@ -207,6 +207,13 @@ void StandbyStream::set_unacknowledged_bytes(std::uint64_t byte_count) {
     pool_.hurry_stream(*this);
 }
 
+std::vector<ByteRange> StandbyStream::list_queued_ranges() const {
+  std::vector<ByteRange> ranges;
+  ranges.reserve(entries_.size());
+  for (const Entry& entry : entries_) ranges.push_back(entry.range);
+  return ranges;
+}
+
 Sequence StandbyStream::get_position() const {
   const Sequence committed_sequence = replica_.get_stored().committed_sequence;
   return entries_.empty() ? committed_sequence

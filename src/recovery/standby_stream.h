@@ -53,6 +53,7 @@ class StandbyStream final : public WriteObserver {
   }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] std::uint64_t get_queued_bytes() const { return queued_bytes_; }
+  [[nodiscard]] std::vector<ByteRange> list_queued_ranges() const;
   [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_; }
   // The rate at which the queued writes have arrived, if the oldest has waited for several rounds.
   [[nodiscard]] std::optional<std::uint64_t> find_lagging_write_rate() const;

@@ -40,6 +40,7 @@ pb::CopyProgress derive_former_progress(const Replica& former_member) {
   pb::CopyProgress progress;
   *progress.mutable_watermarks() = watermarks.encode();
   progress.set_oldest_listable_sequence(stored.oldest_listable_sequence);
+  if (record.is_compared()) progress.set_compared_end_index(kMaxChunkCount);
   return progress;
 }
 
@@ -47,6 +48,8 @@ std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate
                                                         const pb::BeginCopy& begin) {
   pb::CopyProgress progress;
   progress.set_oldest_listable_sequence(begin.oldest_listable_sequence());
+  // Without a watermark, the source replaces everything.
+  if (begin.can_compare()) progress.set_compared_end_index(kMaxChunkCount);
   const pb::ReplicaRecord& record = candidate.get_record();
   if (record.is_suspect() || record.is_unverified() || !is_history_continued(candidate, begin)) {
     return progress;
@@ -63,6 +66,8 @@ std::optional<pb::CopyProgress> derive_resumed_progress(const Replica& candidate
   if (watermarks.get_highest() == 0) return progress;
   *progress.mutable_watermarks() = watermarks.encode();
   progress.set_oldest_listable_sequence(oldest_sequence);
+  if (begin.can_compare() && !is_bug_injected("trust_uncompared_copy"))
+    progress.set_compared_end_index(record.copy_progress().compared_end_index());
   // It lasts until a pass changes the data. Its writes were committed, so the source has them too.
   if (const auto prefix = candidate.get_consistent_prefix();
       prefix && prefix->max_sequence() <= begin.last_sequence()) {

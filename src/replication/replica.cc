@@ -231,6 +231,7 @@ bool Replica::promote_candidate(const pb::VolumeConfig& config) {
       names_member(config, node_id_) && !names_member(config, NodeId(record_.source_node_id()));
   const bool is_whole = is_complete_copy() && !is_from_loser;
   is_whole ? adopt_cutover(Epoch(record_.completed_epoch())) : set_history({});
+  record_.set_is_compared(is_copy_compared());
   record_.clear_copy_progress();
   return is_whole;
 }
@@ -238,6 +239,7 @@ bool Replica::promote_candidate(const pb::VolumeConfig& config) {
 void Replica::finish_rebuild() {
   adopt_cutover(Epoch(record_.completed_epoch()));
   record_.clear_is_stale();
+  record_.set_is_compared(is_copy_compared());
   record_.clear_copy_progress();
 }
 
@@ -375,6 +377,7 @@ void Replica::complete_copy(NodeId source_id, const pb::FinishCopy& finish) {
   BULKHEAD_CHECK(is_copy_target() && finish.config().epoch() == get_epoch(), "pair {:016x}", id_);
   record_.set_completed_epoch(get_epoch());
   if (record_.has_copy_progress()) record_.mutable_copy_progress()->clear_prefix();
+  if (finish.is_compared()) record_.mutable_copy_progress()->set_compared_end_index(kMaxChunkCount);
   set_state(is_member() ? ReplicaState::kRebuiltMember : ReplicaState::kCompleteCandidate);
   record_.set_source_node_id(source_id);
   *record_.mutable_pending_cutover() = finish.cutover();
@@ -422,7 +425,18 @@ std::uint64_t Replica::get_bad_block_count() const {
 }
 
 bool Replica::needs_former_members() const {
-  return record_.audit() != pb::AUDIT_DONE || has_inherited_marks();
+  return record_.audit() != pb::AUDIT_DONE || has_inherited_marks() || get_conflict_count() > 0;
+}
+
+std::uint64_t Replica::get_conflict_count() const {
+  const auto found = stored_.bad_block_counts.find(kConflictOrigin.cutover_epoch);
+  return found != stored_.bad_block_counts.end() ? found->second : 0;
+}
+
+bool Replica::is_pair_compared() const {
+  const pb::ComparedPair& pair = record_.compared_pair();
+  return record_.has_compared_pair() && pair.cutover_epoch() == record_.cutover_epoch() &&
+         pair.revert_sequence() == stored_.revert_sequence;
 }
 
 bool Replica::has_inherited_marks() const {

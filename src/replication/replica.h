@@ -329,6 +329,14 @@ class Replica {
   [[nodiscard]] bool needs_former_members() const;
   // Whether a cutover has carried a bad block into its pair.
   [[nodiscard]] bool has_inherited_marks() const;
+  // The bad blocks in which it differs from its peer.
+  [[nodiscard]] std::uint64_t get_conflict_count() const;
+  // Whether it has been compared with its peer since the last cutover or revert.
+  [[nodiscard]] bool is_pair_compared() const;
+  // Of a copy. See CopyProgress.compared_end_index.
+  [[nodiscard]] bool is_copy_compared() const {
+    return record_.copy_progress().compared_end_index() >= kMaxChunkCount;
+  }
   // Why this process did not cut the last snapshot.
   [[nodiscard]] pb::SnapshotRefusal get_snapshot_refusal() const { return snapshot_refusal_; }
 

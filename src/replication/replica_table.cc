@@ -165,6 +165,9 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
   *record.mutable_config() = config;
   record.mutable_history()->set_history_id(config.history_id());
   record.set_writer_id(0);
+  // The members of a clone start from their own copies of its origin, which may differ.
+  record.set_is_compared(!config.has_origin());
+  if (!config.has_origin()) record.mutable_compared_pair();
   // A first member without a replica has acknowledged no write, unless its disk was rolled back.
   record.set_is_suspect(trust_.was_rolled_back() || config.were_replicas_created());
   const Status status =
@@ -253,6 +256,21 @@ void ReplicaTable::set_audit(Replica& replica, pb::BlockAudit audit) {
   if (replica.get_record().audit() == audit) return;
   replica.record_.set_audit(audit);
   save_record(replica);
+}
+
+void ReplicaTable::record_pair_comparison(Replica& replica) {
+  replica.record_.set_is_compared(true);
+  pb::ComparedPair& pair = *replica.record_.mutable_compared_pair();
+  pair.set_cutover_epoch(replica.get_record().cutover_epoch());
+  pair.set_revert_sequence(replica.get_stored().revert_sequence);
+  save_record(replica);
+}
+
+std::uint64_t ReplicaTable::count_conflicts(const Replica& replica) const {
+  return replica.get_conflict_count() +
+         std::ranges::count_if(snapshots_.get_snapshots(replica.get_id()), [](const auto& entry) {
+           return entry.second.conflict_length() != 0;
+         });
 }
 
 void ReplicaTable::invalidate_uncommitted_writes(Replica& replica, ByteRange block) {
@@ -510,13 +528,25 @@ void ReplicaTable::raise_watermarks(Replica& replica, Watermarks::Span span) {
   Watermarks watermarks = replica.get_watermarks();
   watermarks.raise(span);
   *replica.record_.mutable_copy_progress()->mutable_watermarks() = watermarks.encode();
-  unsaved_progress_ids_.insert(replica.get_id());
+  schedule_progress_save(replica.get_id());
+}
+
+void ReplicaTable::record_compared_chunks(Replica& replica, std::uint64_t end_index) {
+  BULKHEAD_CHECK(replica.is_incomplete_copy(), "pair {:016x}", replica.get_id());
+  pb::CopyProgress& progress = *replica.record_.mutable_copy_progress();
+  if (end_index <= progress.compared_end_index()) return;
+  progress.set_compared_end_index(end_index);
+  schedule_progress_save(replica.get_id());
+}
+
+void ReplicaTable::schedule_progress_save(PairId id) {
+  unsaved_progress_ids_.insert(id);
   if (progress_timer_.is_pending()) return;
   progress_timer_.start(kProgressSaveDelay, [this] {
-    for (const PairId id : std::exchange(unsaved_progress_ids_, {})) {
-      if (const Replica* unsaved = find_replica(id)) {
+    for (const PairId unsaved_id : std::exchange(unsaved_progress_ids_, {})) {
+      if (const Replica* unsaved = find_replica(unsaved_id)) {
         store_.set_replica_metadata(
-            id, encode_record(unsaved->get_record(), unsaved->get_stored().size));
+            unsaved_id, encode_record(unsaved->get_record(), unsaved->get_stored().size));
       }
     }
   });

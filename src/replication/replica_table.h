@@ -67,6 +67,10 @@ class ReplicaTable {
   // Call on a sealed source. See Cutover.has_copied_all_marks.
   void record_copied_marks(Replica& replica);
   void set_audit(Replica& replica, pb::BlockAudit audit);
+  // Call once every block in which the member differs from its peer is marked.
+  void record_pair_comparison(Replica& replica);
+  // The member's blocks and snapshots in which it differs from its peer.
+  [[nodiscard]] std::uint64_t count_conflicts(const Replica& replica) const;
   // Call before a bad block gets content that may lack an uncommitted write to it. That write must
   // then not be acknowledged; the replica is unpaired.
   void invalidate_uncommitted_writes(Replica& replica, ByteRange block);
@@ -109,6 +113,8 @@ class ReplicaTable {
   void record_omitted_trims(Replica& replica, Sequence last_trim);
   // Call after the data is installed. It is saved a moment later.
   void raise_watermarks(Replica& replica, Watermarks::Span span);
+  // Likewise. See CopyProgress.compared_end_index.
+  void record_compared_chunks(Replica& replica, std::uint64_t end_index);
   // Logged at once, with the watermarks.
   void set_consistent_prefix(Replica& replica, const std::optional<pb::ConsistentPrefix>& prefix);
   // Both do nothing unless the volume's replica is an incomplete candidate. One that was complete
@@ -147,6 +153,7 @@ class ReplicaTable {
   void convert_to_candidate(const Replica& replica, pb::CopyProgress progress, ReplicaState state);
   Status resume_candidate(Replica& replica, const pb::BeginCopy& begin);
   void clear_sequence(PairId id);
+  void schedule_progress_save(PairId id);
   [[nodiscard]] bool is_named_by(const pb::VolumeConfig& config) const;
 
   Runtime& runtime_;

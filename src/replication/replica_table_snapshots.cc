@@ -87,7 +87,8 @@ pb::SnapshotRefusal ReplicaTable::cut_snapshot(const Replica& replica,
                                                const pb::SnapshotRecord& record) {
   if (record.refusal() != pb::SNAPSHOT_NOT_REFUSED) return record.refusal();
   // The members may hold different contents of such a block.
-  if (replica.has_inherited_marks()) return pb::SNAPSHOT_BAD_BLOCKS;
+  if (replica.has_inherited_marks() || replica.get_conflict_count() > 0)
+    return pb::SNAPSHOT_BAD_BLOCKS;
   // An earlier pair has cut this id, and its successor lost the record. The members' cuts then
   // differ, so the controller deletes both and starts again.
   if (snapshots_.find_snapshot({replica.get_id(), SnapshotId(record.snapshot_id())}) != nullptr)
@@ -97,6 +98,7 @@ pb::SnapshotRefusal ReplicaTable::cut_snapshot(const Replica& replica,
   snapshot.set_cut_id(record.cut_id());
   // It shares the bad blocks, and retention must not take it for intact. A repair clears this.
   snapshot.set_is_damaged(replica.get_bad_block_count() > 0);
+  snapshot.set_is_compared(replica.is_pair_compared());
   const Status status = snapshots_.create_snapshot(replica.get_id(), snapshot);
   if (status.ok()) return pb::SNAPSHOT_NOT_REFUSED;
   return absl::IsOutOfRange(status) ? pb::SNAPSHOT_NO_SLOT : pb::SNAPSHOT_NO_SPACE;

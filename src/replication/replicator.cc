@@ -74,7 +74,7 @@ bool Replicator::can_submit_write(const Replica& replica) {
   return has_room_in_stream(replica) && replica.get_progress().forwarded_writes.empty();
 }
 
-// A pin credit is spent when its write is submitted, and a repair of an inherited mark needs a
+// A pin credit is spent when its write is submitted, and a repair of a mark with a write needs a
 // moment without forwarded writes.
 bool Replicator::can_forward_write(const Replica& replica, ByteRange range) const {
   const std::vector<ForwardedWrite>& writes = replica.get_progress().forwarded_writes;
@@ -82,7 +82,7 @@ bool Replicator::can_forward_write(const Replica& replica, ByteRange range) cons
   for (const ForwardedWrite& write : writes) byte_count += write.range.length;
   return has_room_in_stream(replica) && !replica.is_confirmation_pending() &&
          writes.size() < kMaxForwardedWriteCount && byte_count <= kMaxForwardedBytes &&
-         !replica.has_inherited_marks() &&
+         !replica.has_inherited_marks() && replica.get_conflict_count() == 0 &&
          store_.compute_newly_pinned_bytes(replica.get_id(), range) == 0;
 }
 

@@ -31,7 +31,8 @@ pb::SyncState describe_replica(const Replica& replica) {
     state.set_received_substitute_sequence(record.substitutes().received_sequence());
   }
   state.set_has_markers(replica.needs_former_members());
-  state.set_is_only_auditing(replica.needs_former_members() && !replica.has_inherited_marks());
+  state.set_is_only_auditing(replica.needs_former_members() && !replica.has_inherited_marks() &&
+                             replica.get_conflict_count() == 0);
   if (replica.is_undersized()) state.set_size_limit(replica.get_stored().size);
   return state;
 }

@@ -261,6 +261,7 @@ void ControllerSession::save_state() {
   store_.flush([this, state = state_] {
     durable_state_ = state;
     if (get_feature_level() >= FeatureLevel::kLevel4) replicas_.get_space().enable_credits();
+    handlers_.on_state_stored();
   });
 }
 
@@ -363,6 +364,7 @@ pb::ReplicaCondition ControllerSession::derive_condition(PairId id) const {
   } else if (replica != nullptr) {
     condition.set_epoch(replica->get_epoch());
     if (replica->is_member()) condition.set_bad_block_count(replica->get_bad_block_count());
+    if (replica->is_member()) condition.set_conflict_count(replicas_.count_conflicts(*replica));
     condition.set_is_relayed(replica->is_paired() && replica->is_relayed());
     if (replica->is_member() && !replicas_.get_trust().has_no_known_loss(*replica)) {
       condition.set_state(pb::ReplicaCondition::UNUSABLE);
@@ -379,14 +381,17 @@ void ControllerSession::update_replica(PairId id) {
   if (kept_copies_.update_replica(id)) heartbeats_.schedule_send();
   const pb::ReplicaCondition condition = derive_condition(id);
   if (condition.state() == pb::ReplicaCondition::PAIRED && condition.bad_block_count() == 0 &&
-      !condition.is_relayed()) {
+      condition.conflict_count() == 0 && !condition.is_relayed()) {
     if (conditions_.erase(id) == 0) return;
   } else {
     const pb::ReplicaCondition old = std::exchange(conditions_[id], condition);
     if (old.state() == condition.state() && old.epoch() == condition.epoch() &&
         old.is_relayed() == condition.is_relayed()) {
       // A new count waits for the next regular heartbeat.
-      if (old.bad_block_count() != condition.bad_block_count()) unreported_ids_.insert(id);
+      if (old.bad_block_count() != condition.bad_block_count() ||
+          old.conflict_count() != condition.conflict_count()) {
+        unreported_ids_.insert(id);
+      }
       return;
     }
   }

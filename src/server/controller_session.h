@@ -23,7 +23,8 @@ class ControllerSession final : public LeaseSource {
     Callback on_prompt_lease;  // A lease has arrived that a read may wait for.
     absl::AnyInvocable<void(Duration)> on_activity_interval;
     Callback on_registered;
-    Callback on_refused;  // The controller does not admit the node. It keeps asking.
+    Callback on_state_stored;  // get_feature_level() may have risen.
+    Callback on_refused;       // The controller does not admit the node. It keeps asking.
     absl::AnyInvocable<NodeHealth()> check_health;
     absl::AnyInvocable<void(pb::Heartbeat&)> fill_heartbeat;
     absl::AnyInvocable<void(const pb::ConfigUpdate&)> on_update;  // After its configs.

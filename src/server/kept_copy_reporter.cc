@@ -33,6 +33,7 @@ pb::KeptCopy describe_copy(const Replica& replica) {
       prefix ? Sequence(prefix->sequence()) : replica.get_stored().last_sequence;
   pb::KeptCopy copy;
   if (prefix) copy.set_unix_time_ms(prefix->unix_time_ms());
+  copy.set_is_compared(replica.is_copy_compared());
   copy.set_volume_id(replica.get_id());
   copy.set_reason(derive_reason(replica));
   copy.set_history_id(replica.get_history().get_id());

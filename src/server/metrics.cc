@@ -9,6 +9,8 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
   std::size_t degraded_count = 0;
   std::size_t relayed_count = 0;
   std::uint64_t bad_block_count = 0;
+  std::uint64_t conflict_count = 0;
+  std::size_t uncompared_count = 0;
   Time first_degraded_at = now;
   Time first_writer_arrival = now;
   for (const auto& [id, images] : node.get_replicas().get_images().get_images()) {
@@ -19,6 +21,10 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
     ++counts_by_role.at(static_cast<std::size_t>(replica.get_role()));
     if (replica.is_former_member()) ++kept_counts[replica.decide_release()];
     if (replica.is_member()) bad_block_count += replica.get_bad_block_count();
+    if (replica.is_member()) conflict_count += node.get_replicas().count_conflicts(replica);
+    if (replica.is_intact() ? !replica.is_pair_compared()
+                            : replica.is_standby() && !replica.is_copy_compared())
+      ++uncompared_count;
     if (replica.is_relayed()) ++relayed_count;
     if (!replica.is_degraded()) continue;
     ++degraded_count;
@@ -49,6 +55,12 @@ void collect_replica_metrics(Node& node, Time now, MetricSet& metrics) {
                     node.get_replicas().get_space().get_cached_ids().size());
   metrics.add_gauge("server_bad_blocks", "Blocks of members that are known to be bad.",
                     bad_block_count);
+  metrics.add_gauge("server_conflicts",
+                    "Blocks and snapshots in which a member differs from its peer.",
+                    conflict_count);
+  metrics.add_gauge("server_uncompared_replicas",
+                    "Members and standbys whose checksums have yet to be compared.",
+                    uncompared_count);
   metrics.add_gauge("server_degraded_replicas", "Replicas that are out of sync with their peer.",
                     degraded_count);
   metrics.add_gauge("server_relayed_replicas", "Replicas that reach their peer through a client.",

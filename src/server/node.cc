@@ -97,14 +97,16 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
       delay_prober_(runtime, peer_links_, *bandwidth_account_),
       copies_(
           runtime, store, replicas_, recovery_links_, lease_, io_dispatcher_.get_scheduler(),
-          *bandwidth_account_, delay_prober_, options_.mtu,
+          *bandwidth_account_, delay_prober_, checksum_reader_, comparison_pacer_, options_.mtu,
           {.send_proposal = [this](const auto& proposal) { controller_.send_proposal(proposal); },
            .on_report_change = [this] { placement_.schedule_report(); },
            .limit_writes = std::bind_front(&Node::limit_writes, this),
            .can_stream =
-               [this] { return controller_.get_feature_level() >= FeatureLevel::kLevel4; }}),
+               [this] { return controller_.get_feature_level() >= FeatureLevel::kLevel4; },
+           .can_compare_standbys = [this] { return can_compare_replicas(); }}),
       copy_target_(
           runtime, store, replicas_, inbound_recovery_, io_dispatcher_.get_scheduler(),
+          checksum_reader_,
           [this](const std::vector<PairId>& ids) { controller_.query_configs(ids); },
           [this](const auto& proposal) { controller_.send_proposal(proposal); }),
       clients_({runtime,
@@ -143,6 +145,10 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                  snapshot_reporter_.restart_session();
                  space_reporter_.restart_session();
                },
+           .on_state_stored =
+               [this] {
+                 if (can_compare_replicas()) member_comparer_.enable_comparisons();
+               },
            .on_refused = [this] { placement_.stop(); },
            .check_health = [this] { return check_health(); },
            .fill_heartbeat =
@@ -156,6 +162,8 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                [this](const pb::ConfigUpdate& update) {
                  snapshots_.apply_update(update);
                  repairer_.apply_update(update);
+                 for (const pb::ConflictChoice& choice : update.conflict_choices())
+                   member_comparer_.apply_choice(choice);
                  placement_.apply_update(update);
                },
            .on_placement_message =
@@ -238,6 +246,10 @@ NodeHealth Node::check_health() {
   return std::max(disk_health, NodeHealth::kStopping);
 }
 
+bool Node::can_compare_replicas() const {
+  return controller_.get_feature_level() >= FeatureLevel::kLevel5;
+}
+
 // The pair manager goes first: it sets the link and the degradation that the others read.
 void Node::update_replica(PairId id) {
   pairs_.update_replica(id);
@@ -245,6 +257,7 @@ void Node::update_replica(PairId id) {
   catch_up_.update_replica(id);
   repair_scheduler_.update_replica(id);
   scrubber_.update_replica(id);
+  member_comparer_.update_replica(id);
   copies_.update_replica(id);
   copy_target_.update_replica(id);
   replicator_.get_space().update_replica(id);
@@ -330,6 +343,7 @@ void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message
     return repair_source_.handle_request(sender, message);
   }
   if (message.has_cut_request()) return snapshot_source_.handle_request(sender, message);
+  if (message.has_checksum_request() && member_comparer_.handle_request(sender, message)) return;
   copy_target_.handle_message(sender, message, std::move(payload));
 }
 
@@ -338,6 +352,8 @@ void Node::handle_recovery_reply(NodeId sender, const pb::PeerMessage& message, 
     return repairer_.handle_reply(sender, message, std::move(payload));
   }
   if (message.has_cut_reply()) return snapshots_.handle_reply(sender, message, std::move(payload));
+  if (message.has_checksum_reply() && member_comparer_.handle_reply(sender, message, payload))
+    return;
   copies_.handle_message(sender, message, std::move(payload));
 }
 

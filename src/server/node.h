@@ -7,6 +7,7 @@
 #include "recovery/catch_up.h"
 #include "recovery/copy_manager.h"
 #include "recovery/copy_target.h"
+#include "recovery/member_comparer.h"
 #include "recovery/repair_scheduler.h"
 #include "recovery/repair_source.h"
 #include "recovery/repairer.h"
@@ -94,6 +95,7 @@ class Node {
   [[nodiscard]] pb::NodeDescription describe_node() const;
   NodeHealth check_health();
   void update_replica(PairId id);
+  [[nodiscard]] bool can_compare_replicas() const;
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_primary_message(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_mirror_message(NodeId sender, const pb::PeerMessage& message);
@@ -136,6 +138,11 @@ class Node {
 
   RepairScheduler repair_scheduler_;
   Scrubber scrubber_;
+  ChecksumReader checksum_reader_{runtime_, store_, io_dispatcher_.get_scheduler()};
+  ComparisonPacer comparison_pacer_{runtime_, rejoin_allowance_.get_pacer(), checksum_reader_};
+  MemberComparer member_comparer_{runtime_,         store_,           replicas_,
+                                  replicator_,      recovery_links_,  inbound_recovery_,
+                                  checksum_reader_, comparison_pacer_};
   std::shared_ptr<BandwidthAccount> bandwidth_account_;
   DelayProber delay_prober_;
   CopyManager copies_;

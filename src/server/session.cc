@@ -628,6 +628,8 @@ void Session::start_read(Replica& replica, Request request) {
         }));
   }
   const ByteRange range = request.range;
+  if (const auto offset = find_conflict(context_.store, replica, range))
+    return repair_and_reread(replica, std::move(request), {*offset});
   if (const auto offsets = list_inherited_blocks(context_.store, replica, range);
       !offsets.empty()) {
     return repair_and_reread(replica, std::move(request), offsets);
@@ -673,8 +675,11 @@ void Session::repair_and_reread(Replica& replica, Request request,
           unstarted_reads_.push_back(std::move(request));
           return start_admitted_reads(*current, context_.runtime.get_time());
         }
-        *request.reply.emplace().mutable_error() = to_wire_error(make_error(
-            StatusCode::kDataLoss, "the block at offset {} is bad on both replicas", offset));
+        const bool is_conflict =
+            find_conflict(context_.store, *current, {offset, kBlockSize}).has_value();
+        *request.reply.emplace().mutable_error() = to_wire_error(
+            make_error(StatusCode::kDataLoss, "the block at offset {} {}", offset,
+                       is_conflict ? "differs between the replicas" : "is bad on both replicas"));
         finish_read(*current, std::move(request));
       }));
 }
@@ -685,7 +690,11 @@ void Session::describe_blocks(Request request, const ChangePage& page) {
   pb::IoReply& reply = request.reply.emplace();
   reply.set_described_length(page.end_offset - request.range.offset);
   pb::DataRange* last = nullptr;
-  for (const Change& change : page.changes) {
+  // A client would take a hole for zeros, although the peer has data there.
+  const ByteRange range{request.range.offset, reply.described_length()};
+  const std::vector<Change> all_data{{.range = range}};
+  for (const Change& change :
+       find_conflict(context_.store, *replica, range) ? all_data : page.changes) {
     if (change.is_zero) continue;
     if (last == nullptr || last->offset() + last->length() != change.range.offset) {
       last = reply.add_data_ranges();

@@ -95,6 +95,14 @@ Result<SnapshotReader::CutIds> SnapshotReader::check_request(
                       static_cast<int>(request.kind()), request.offset(), request.length(),
                       replica->get_stored().size);
   }
+  if (snapshot->conflict_length() != 0 &&
+      ByteRange{snapshot->conflict_offset(), snapshot->conflict_length()}.overlaps(
+          {request.offset(), request.length()})) {
+    return make_error(StatusCode::kDataLoss,
+                      "the replicas of snapshot {} differ within the {} bytes at offset {}",
+                      request.snapshot_id(), snapshot->conflict_length(),
+                      snapshot->conflict_offset());
+  }
   if (request.base_snapshot_id() == 0) return CutIds(snapshot->cut_id(), 0);
   BULKHEAD_ASSIGN_OR_RETURN(base, find_snapshot(request.base_snapshot_id()));
   return CutIds(snapshot->cut_id(), base->cut_id());

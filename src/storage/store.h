@@ -164,6 +164,10 @@ struct BlockOrigin {
   bool operator==(const BlockOrigin&) const = default;
 };
 
+// The mark of a block in which the two members differ. It is inherited from no pair, and no former
+// member satisfies it.
+inline constexpr BlockOrigin kConflictOrigin{Epoch(~std::uint64_t{0}), kUnknownVersion};
+
 struct BadBlock {
   std::uint64_t offset = 0;
   BlockOrigin origin;
@@ -513,7 +517,7 @@ class Store {
 
   // Remembers that the head's blocks at `offsets`, which are increasing, are bad. A mark replaces
   // an earlier one, does not affect reads, and is removed by the mutation that next changes its
-  // block. Blocks that hold no data get none.
+  // block. Blocks that hold no data get none, except with kConflictOrigin.
   virtual void mark_bad_blocks(PairId id, std::span<const std::uint64_t> offsets,
                                const BlockOrigin& origin) = 0;
   // The first `limit` marked blocks in `range`.
@@ -529,6 +533,9 @@ class Store {
   // `range` is at most kMaxIoSize long.
   virtual void read(ImageId id, ByteRange range,
                     absl::AnyInvocable<void(ReadResult)> completion) = 0;
+  // Like read(), but passes each block's stored checksum (engine/format.h), and reads no data.
+  virtual void read_checksums(ImageId id, ByteRange range,
+                              absl::AnyInvocable<void(std::vector<std::uint32_t>)> completion) = 0;
   // Like read(), within one chunk. It also stores the legacy blocks again, with present checksums,
   // unless the range is changed meanwhile.
   virtual void scrub(ImageId id, ByteRange range,

@@ -44,6 +44,7 @@ def test_standby_is_exported_and_promoted_when_both_members_are_lost(
     wait_until(lambda: list_kept_copies(cluster) == {standby: "standby"}, "it is listed", 60)
     copy = explain_volume(cluster)["kept_copies"][0]
     promotion = ("volume", "promote", "a/db", "--from", standby)
+    assert copy["is_compared"]
     assert f"acknowledged after {copy['current_at']}" in cluster.cli.run_failing(*promotion)
 
     cluster.stop_processes(standby)

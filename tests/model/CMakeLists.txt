@@ -106,6 +106,11 @@ add_model_controls(stream MACROS HAS_OLD_DISK=0 HAS_LATER_DELTA=0 BUGS OMIT_REPE
 add_model_controls(stream MACROS HAS_OLD_DISK=0 HAS_LATER_DELTA=0 MAX_FAULT_COUNT=0
                    BUGS VOUCH_FOR_REPEATED_TRIM)
 
+add_model_test(comparison members holds)
+add_model_test(comparison copy holds IS_COPY=1)
+add_model_controls(comparison BUGS IGNORE_UNCOMMITTED_WRITES IGNORE_LATER_WRITES SKIP_PEER_SEQUENCE)
+add_model_controls(comparison MACROS IS_COPY=1 BUGS RECORD_BEFORE_RESEND)
+
 add_model_test(catch_up zeros_as_trims holds)
 add_model_test(catch_up traceless_write_witness fails WITNESS=1)
 add_model_controls(catch_up BUGS WATERMARK_AT_LAST_WRITE IGNORE_OWN_CHANGES)

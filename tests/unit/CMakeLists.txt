@@ -49,6 +49,10 @@ add_unit_bug_test(standby_keeps_first_config server
 add_unit_bug_test(trim_supersedes server LastPassTest.PassSendsARepeatedTrimAfterAnOverflow)
 add_unit_bug_test(watermark_passes_omitted server
                   StandbyStreamTest.WatermarkPassesNoWriteThatWasOmittedForALaterOne)
+add_unit_bug_test(trust_uncompared_copy server ComparisonTest.RemirrorComparesAnUncomparedStandbyFirst)
+add_unit_bug_test(compare_at_different_sequences server
+                  ComparisonTest.WriteThatOnlyThePrimaryHasIsNoConflict)
+add_unit_bug_test(compare_written_blocks server ComparisonTest.WritesDuringTheComparisonAreNoConflicts)
 add_unit_bug_test(trust_damaged_log server
                   UnverifiedReplicaTest.NeitherServesNorIsCopiedUntilItsPeerReturns)
 add_unit_bug_test(catch_up_reads_trim server CreditTest.CatchUpSendsATrimAsZerosAlsoAfterARestart)

@@ -96,6 +96,7 @@ void NodeChannel::close() {
   flush_timer_.stop();
   unsent_volume_ids_.clear();
   unsent_discarded_copies_.clear();
+  unsent_conflict_choices_.clear();
   unsent_hints_.clear();
   unsent_peer_ids_.clear();
   unsent_origin_requests_.clear();
@@ -112,6 +113,11 @@ void NodeChannel::push_config(VolumeId id) {
   if (connection_ == nullptr) return;
   unsent_volume_ids_.insert(id);
   schedule_flush();
+}
+
+void NodeChannel::push_conflict_choice(const pb::ConflictChoice& choice) {
+  push_config(VolumeId(choice.volume_id()));
+  if (connection_ != nullptr) unsent_conflict_choices_.push_back(choice);
 }
 
 void NodeChannel::push_discard(const pb::KeptCopy& copy) {
@@ -245,6 +251,8 @@ void NodeChannel::send_update() {
   update.set_number(++sent_update_number_);
   for (pb::KeptCopy& copy : std::exchange(unsent_discarded_copies_, {}))
     *update.add_discarded_copies() = std::move(copy);
+  for (pb::ConflictChoice& choice : std::exchange(unsent_conflict_choices_, {}))
+    *update.add_conflict_choices() = std::move(choice);
   for (auto& [id, hint] : std::exchange(unsent_hints_, {})) {
     if (hint) {
       *update.add_hints() = *std::move(hint);

@@ -34,6 +34,7 @@ class NodeChannel {
 
   // Sends the volume's record as this node may see it, batched with other pushes.
   void push_config(VolumeId id);
+  void push_conflict_choice(const pb::ConflictChoice& choice);
   // See ConfigUpdate.discarded_copies.
   void push_discard(const pb::KeptCopy& copy);
   // See ConfigUpdate.hints. Each replaces an unsent hint or release of the volume.
@@ -106,6 +107,7 @@ class NodeChannel {
   bool is_silent_ = false;
   absl::btree_set<VolumeId> unsent_volume_ids_;
   std::vector<pb::KeptCopy> unsent_discarded_copies_;
+  std::vector<pb::ConflictChoice> unsent_conflict_choices_;
   std::map<VolumeId, std::optional<pb::VolumeConfig>> unsent_hints_;  // Empty for a release.
   absl::btree_set<NodeId> unsent_peer_ids_;
   std::vector<pb::OriginRequest> unsent_origin_requests_;

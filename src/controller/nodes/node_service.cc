@@ -319,6 +319,7 @@ void NodeService::handle_heartbeat(Session& session, const pb::Heartbeat& heartb
   if (is_first) {
     node.conditions.clear();
     node.bad_block_counts.clear();
+    node.conflict_counts.clear();
     node.relayed_ids.clear();
     session.has_direct_connection =
         !heartbeat.client_address().empty() &&
@@ -365,6 +366,8 @@ std::vector<VolumeId> NodeService::update_conditions(NodeState& node,
     }
     node.bad_block_counts.erase(id);
     if (condition.bad_block_count() > 0) node.bad_block_counts[id] = condition.bad_block_count();
+    node.conflict_counts.erase(id);
+    if (condition.conflict_count() > 0) node.conflict_counts[id] = condition.conflict_count();
     node.relayed_ids.erase(id);
     if (condition.is_relayed()) node.relayed_ids.insert(id);
     if (is_paired) node.conditions.erase(id);

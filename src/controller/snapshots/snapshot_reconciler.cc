@@ -156,7 +156,8 @@ std::optional<Status> SnapshotReconciler::find_outcome(const pb::ControllerReque
                         record.name());
     case pb::SNAPSHOT_BAD_BLOCKS:
       return make_error(StatusCode::kAborted,
-                        "volume {} has bad blocks that are being repaired: repeat the request with "
+                        "volume {} has bad blocks that are being repaired, or in which its "
+                        "replicas differ (see `bulkhead volume explain`): repeat the request with "
                         "a new idempotency key",
                         record.name());
     case pb::SNAPSHOT_GROUP_SPLIT:

@@ -30,6 +30,7 @@ struct NodeState {
   // The node's replicas that are not paired.
   absl::btree_map<VolumeId, pb::ReplicaCondition::State> conditions;
   absl::btree_map<VolumeId, std::uint64_t> bad_block_counts;  // None is 0.
+  absl::btree_map<VolumeId, std::uint64_t> conflict_counts;   // Likewise.
   absl::btree_set<VolumeId> relayed_ids;
   absl::btree_set<VolumeId> undersized_ids;  // See Heartbeat.undersized_volume_ids.
   bool is_awaiting_space = false;

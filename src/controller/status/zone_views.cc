@@ -208,6 +208,7 @@ void merge_segment(const pb::Volume& segment, int index, pb::Volume& volume) {
   if (segment.is_waiting_for_snapshot_space()) volume.set_is_waiting_for_snapshot_space(true);
   if (segment.is_waiting_for_disk_space()) volume.set_is_waiting_for_disk_space(true);
   volume.set_bad_block_count(volume.bad_block_count() + segment.bad_block_count());
+  volume.set_conflict_count(volume.conflict_count() + segment.conflict_count());
   volume.set_client_wait_seconds(
       std::max(volume.client_wait_seconds(), segment.client_wait_seconds()));
   // A segment serves an ended attachment until it has the volume's change and has fenced it.
@@ -292,6 +293,10 @@ pb::Volume describe_pair(const ZoneState& zone, const pb::VolumeRecord& record,
   volume.set_is_relayed(volume.health() == pb::Volume::HEALTHY &&
                         primary.relayed_ids.contains(VolumeId(record.volume_id())));
   for (const NodeState* member : {&primary, &mirror}) {
+    if (const auto found = member->conflict_counts.find(VolumeId(record.volume_id()));
+        found != member->conflict_counts.end()) {
+      volume.set_conflict_count(std::max(volume.conflict_count(), found->second));
+    }
     const auto count = member->bad_block_counts.find(VolumeId(record.volume_id()));
     if (count == member->bad_block_counts.end()) continue;
     volume.set_bad_block_count(std::max(volume.bad_block_count(), count->second));
@@ -322,6 +327,7 @@ pb::Volume describe_volume(const ZoneState& zone, const pb::VolumeRecord& record
   }
   if (!record.is_unconfirmed()) volume.clear_health();
   volume.clear_bad_block_count();
+  volume.clear_conflict_count();
   volume.clear_rates();
   volume.clear_snapshot_bytes();
   volume.set_used_bytes(0);

@@ -581,12 +581,7 @@ Result<std::optional<pb::VolumeRecord>> plan_change(const pb::VolumeRecord& curr
       (is_soft_deleted(current) && request.delete_volume().is_restorable())) {
     return std::nullopt;
   }
-  if (request.revision() != 0 && request.revision() != compute_revision(current)) {
-    return add_reason(
-        make_error(StatusCode::kAborted, "volume {} has revision {:016x}, not {:016x}",
-                   current.name(), compute_revision(current), request.revision()),
-        pb::Error::REVISION_MISMATCH);
-  }
+  BULKHEAD_RETURN_IF_ERROR(check_revision(current, request.revision()));
 
   // A request without effect is committed too. That voids its own duplicates, and every earlier
   // request that has a revision and is still in transit.
@@ -670,6 +665,13 @@ void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase ki
 }
 
 // The other fields cover a change by a controller that does not know `change_count`.
+Status check_revision(const pb::VolumeRecord& record, std::uint64_t revision) {
+  if (revision == 0 || revision == compute_revision(record)) return {};
+  return add_reason(make_error(StatusCode::kAborted, "volume {} has revision {:016x}, not {:016x}",
+                               record.name(), compute_revision(record), revision),
+                    pb::Error::REVISION_MISMATCH);
+}
+
 std::uint64_t compute_revision(const pb::VolumeRecord& record) {
   return compute_fingerprint(fmt::format(
       "{}:{}:{}:{}:{}:{}", record.volume_id(), record.change_count(), record.attachment_number(),

@@ -52,6 +52,8 @@ void remove_operation(pb::VolumeRecord& record, pb::VolumeOperation::KindCase ki
 
 // See Volume.revision. Never 0. A failover or a cutover does not change it.
 std::uint64_t compute_revision(const pb::VolumeRecord& record);
+// See ControllerRequest.revision.
+Status check_revision(const pb::VolumeRecord& record, std::uint64_t revision);
 // Empty if the volume is detached, or was attached without an agent id.
 std::string get_agent_id(const pb::VolumeRecord& record);
 // Only the limits of an update, under a derived idempotency key. A repetition of `request` then

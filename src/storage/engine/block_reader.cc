@@ -32,12 +32,24 @@ BlockReader::BlockReader(Runtime& runtime, FailStopDisk& disk, StoreState& state
 void BlockReader::read(ImageView image, ByteRange range, Completion completion) {
   const RunReads* earlier_reads = run_reader_.read_ahead(image, range, pending_bytes_);
   OperationPointer operation = create_operation(range, std::move(completion));
+  resolve_image(operation, image, range);
+  start_operation(std::move(operation), earlier_reads);
+}
+
+void BlockReader::read_checksums(ImageView image, ByteRange range, ChecksumCompletion completion) {
+  OperationPointer operation = create_operation(range, nullptr);
+  operation->on_checksums = std::move(completion);
+  resolve_image(operation, image, range);
+  if (operation->pending_count == 0) add_ready_operation(std::move(operation));
+}
+
+void BlockReader::resolve_image(const OperationPointer& operation, ImageView image,
+                                ByteRange range) {
   for (const ChunkSpan& span : split_into_chunks(range)) {
     image.lineage->visit_blocks(
         image.slot, span.chunk_index, range,
         [&](RowIndex row, std::uint64_t mask) { resolve_span(operation, row, span, mask); });
   }
-  start_operation(std::move(operation), earlier_reads);
 }
 
 void BlockReader::read_row(RowIndex row, std::uint64_t mask, ByteRange range,
@@ -50,9 +62,9 @@ void BlockReader::read_row(RowIndex row, std::uint64_t mask, ByteRange range,
 BlockReader::OperationPointer BlockReader::create_operation(ByteRange range,
                                                             Completion completion) {
   auto operation = std::make_shared<Operation>();
-  pending_bytes_ += range.length;
   operation->offset = range.offset;
-  operation->data = Buffer::allocate(range.length);
+  if (completion) operation->data = Buffer::allocate(range.length);
+  pending_bytes_ += operation->data.size();
   operation->blocks.resize(range.length / kBlockSize);
   operation->completion = std::move(completion);
   operation->generation = &state_.table.get_open_generation();
@@ -228,8 +240,13 @@ void BlockReader::verify_content(const Block& block, std::uint64_t offset, std::
 
 void BlockReader::complete_operation(Operation& operation) {
   ReadResult result{.data = std::move(operation.data)};
+  std::vector<Checksum> checksums;
   for (std::size_t i = 0; i < operation.blocks.size(); ++i) {
     const Block& block = operation.blocks[i];
+    if (operation.on_checksums) {
+      checksums.push_back(block.checksum);
+      continue;
+    }
     std::uint8_t* data = result.data.data() + i * kBlockSize;
     if (!block.content.empty()) std::memcpy(data, block.content.data(), kBlockSize);
     verify_content(block, operation.offset + i * kBlockSize, data, result);
@@ -238,6 +255,7 @@ void BlockReader::complete_operation(Operation& operation) {
   const bool is_generation_drained = --operation.generation->active_read_count == 0 &&
                                      operation.generation != &state_.table.get_open_generation();
   if (state_.overlay.end_read(operation.overlay_epoch) || is_generation_drained) on_drained_();
+  if (operation.on_checksums) return operation.on_checksums(std::move(checksums));
   operation.completion(std::move(result));
 }
 

@@ -19,12 +19,14 @@ namespace bulkhead::storage {
 class BlockReader {
  public:
   using Completion = absl::AnyInvocable<void(ReadResult)>;
+  using ChecksumCompletion = absl::AnyInvocable<void(std::vector<Checksum>)>;
 
   // `on_drained` runs when the last read that delays a checkpoint has finished.
   BlockReader(Runtime& runtime, FailStopDisk& disk, StoreState& state, ChecksumCache& checksums,
               const DirectWrites& direct_writes, Callback on_drained);
 
   void read(ImageView image, ByteRange range, Completion completion);
+  void read_checksums(ImageView image, ByteRange range, ChecksumCompletion completion);
   // Reads the written blocks of `mask` from one row. The others of `range` are zeros.
   void read_row(RowIndex row, std::uint64_t mask, ByteRange range, Completion completion);
 
@@ -43,6 +45,7 @@ class BlockReader {
     Buffer data;
     absl::InlinedVector<Block, 4> blocks;
     Completion completion;
+    ChecksumCompletion on_checksums;  // Instead of `completion`. The operation then has no `data`.
     Generation* generation = nullptr;
     std::size_t overlay_epoch = 0;
     std::uint32_t pending_count = 0;
@@ -50,6 +53,7 @@ class BlockReader {
   using OperationPointer = std::shared_ptr<Operation>;
 
   OperationPointer create_operation(ByteRange range, Completion completion);
+  void resolve_image(const OperationPointer& operation, ImageView image, ByteRange range);
   void resolve_span(const OperationPointer& operation, RowIndex row, const ChunkSpan& span,
                     std::uint64_t mask);
   void start_operation(OperationPointer operation, const RunReads* earlier_reads = nullptr);

@@ -137,7 +137,8 @@ StoredSnapshot make_snapshot(const StoredReplica& replica, const Record& record)
 void mark_bad_blocks(CatalogEntry& replica, const Record& record) {
   MarkGroup group;
   if (!Decoder(record.metadata).read_value(group)) return;
-  group.block_mask &= replica.lineage->find_written_blocks(kHeadSlot, group.chunk_index);
+  if (group.get_origin() != kConflictOrigin)
+    group.block_mask &= replica.lineage->find_written_blocks(kHeadSlot, group.chunk_index);
   replica.bad_blocks.add_group(group);
 }
 

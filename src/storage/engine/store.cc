@@ -526,6 +526,11 @@ class DiskStore final : public Store, private RowCollector::Log, private PoolMem
     reader_.read(catalog_.get_image(id), range, std::move(completion));
   }
 
+  void read_checksums(ImageId id, ByteRange range,
+                      absl::AnyInvocable<void(std::vector<Checksum>)> completion) override {
+    reader_.read_checksums(catalog_.get_image(id), range, std::move(completion));
+  }
+
   void scrub(ImageId id, ByteRange range,
              absl::AnyInvocable<void(ReadResult)> completion) override {
     checksum_upgrader_.scrub(id, range, std::move(completion));

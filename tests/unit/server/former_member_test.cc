@@ -361,7 +361,9 @@ TEST_P(UnprovenCutoverTest, VoidsTheWatermarkOfAStandby) {
   start_server(2);
   replace_peer(0, 2);
   commit_epoch(2, 0, {0, 2});
-  EXPECT_EQ(read_value(successor, kWrittenBlock), GetParam() ? 'b' : 'c');
+  // With the bug, the new member has 'b', which the pair's comparison finds.
+  EXPECT_EQ(find_replica(2)->get_conflict_count(), GetParam() ? 1 : 0);
+  EXPECT_EQ(read_value(successor, kWrittenBlock), GetParam() ? std::nullopt : std::optional('c'));
 }
 
 }  // namespace
