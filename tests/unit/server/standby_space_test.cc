@@ -283,6 +283,16 @@ TEST_F(LastCopyTest, OutlastsAnotherVolumesWritesWhileTheMembersAndTheController
   EXPECT_NE(find_replica(2), nullptr);
 }
 
+// After a restore of etcd, the controller may call a volume unavailable whose members stream on.
+TEST_F(LastCopyTest, StreamingStandbyAsksAgainWhetherItsVolumeIsUnavailable) {
+  SpaceManager& space = get_replicas().get_space();
+  space.set_volume_health(kVolumeId, VolumeHealth::kUnavailable);
+  ASSERT_TRUE(space.is_last_standby(*find_replica(2)));
+  queried_health = pb::Volume::HEALTHY;
+  world.run_for(5s);
+  EXPECT_FALSE(space.is_last_standby(*find_replica(2)));
+}
+
 TEST_F(LastCopyTest, MembersAnswerPermitsTheEvictionWithoutAController) {
   get_controller().pause();
   kill_server(0);
