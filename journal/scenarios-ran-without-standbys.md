@@ -20,4 +20,4 @@ All now run with the default settings, and `--variant no-standbys` is the former
 | `mass-loss` with writers on half of the volumes, also with fragments of free space | Passed. The writers took all free space, and the reserve blocks nothing in a full zone |
 | `mass-loss` with writers on a fifth | 46 volumes kept one copy beside a standby |
 
-`repeated-loss` is new, and found nothing. The 28 runs of CI take 2,100 s in all on a busy machine, which is about 6 minutes with six workers.
+`domain-loss` found that [new standbys crowded one server](new-standbys-crowded-one-server.md). `repeated-loss` is new, and found nothing. The 28 runs of CI take 2,100 s in all on a busy machine, which is about 6 minutes with six workers.

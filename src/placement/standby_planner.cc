@@ -230,8 +230,7 @@ void StandbyPlanner::review_option(const Option& option, Time now) {
     } else {
       task->follow_replica(option.replica);
       evict_surplus_standbys(pair_id, target);
-      return index_standby(pair_id,
-                           {move.source, target.index, get_cost(option, target), option.benefit});
+      return index_standby(option, move.source, target);
     }
   }
   unindex_standby(pair_id);
@@ -365,7 +364,8 @@ const Node* StandbyPlanner::select_target(const Option& option) {
     ++examined_count_;
     const auto displaced_ids = list_displaced(option, node);
     if (!displaced_ids) return HUGE_VAL;
-    return static_cast<double>(planned_bytes_[node.index]) /
+    // A standby starts with its volume's first write, so its data says little about its later load.
+    return static_cast<double>(planned_size_bytes_[node.index]) /
                static_cast<double>(node.space.get_capacity()) +
            (displaced_ids->empty() ? 0 : 1);
   };
@@ -393,7 +393,7 @@ void StandbyPlanner::start_standby(const Option& option, const Node& target, Tim
                   .replaced = is_source ? option.peer.index : option.node.index,
                   .target = target.index};
   tracker_.add_move(option.replica, move, now);
-  index_standby(pair_id, {move.source, target.index, get_cost(option, target), option.benefit});
+  index_standby(option, move.source, target);
   reserved_nodes_.erase(pair_id);
 }
 
@@ -409,7 +409,11 @@ void StandbyPlanner::evict_surplus_standbys(PairId pair_id, const Node& target) 
   }
 }
 
-void StandbyPlanner::index_standby(PairId pair_id, const Standby& standby) {
+void StandbyPlanner::index_standby(const Option& option, NodeIndex source, const Node& target) {
+  const ReportedReplica& replica = option.replica;
+  const PairId pair_id = replica.pair_id;
+  const Standby standby{source, target.index, get_cost(option, target), option.benefit,
+                        replica.rules.has_reserved_standby() ? 0 : replica.size_bytes};
   if (const auto found = standbys_.find(pair_id);
       found != standbys_.end() && found->second == standby)
     return;
@@ -418,6 +422,7 @@ void StandbyPlanner::index_standby(PairId pair_id, const Standby& standby) {
   by_source_.emplace(standby.source, pair_id);
   by_target_.emplace(standby.target, standby.benefit, pair_id);
   planned_bytes_[standby.target] += standby.bytes;
+  planned_size_bytes_[standby.target] += standby.size_bytes;
 }
 
 void StandbyPlanner::unindex_standby(PairId pair_id) {
@@ -427,6 +432,7 @@ void StandbyPlanner::unindex_standby(PairId pair_id) {
   by_source_.erase({standby.source, pair_id});
   by_target_.erase({standby.target, standby.benefit, pair_id});
   planned_bytes_[standby.target] -= standby.bytes;
+  planned_size_bytes_[standby.target] -= standby.size_bytes;
 }
 
 void StandbyPlanner::stop_standby(PairId pair_id, Time now) {

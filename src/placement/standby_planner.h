@@ -58,6 +58,7 @@ class StandbyPlanner {
     NodeIndex target = 0;
     std::uint64_t bytes = 0;  // Of the target's allowance.
     double benefit = 0;
+    std::uint64_t size_bytes = 0;  // What its promotion would add to the provisioned space.
 
     bool operator==(const Standby&) const = default;
   };
@@ -99,7 +100,7 @@ class StandbyPlanner {
   // Returns whether it has found another node.
   bool replace_standby(const Option& option, const Node& holder, Time now);
   void evict_surplus_standbys(PairId pair_id, const Node& target);
-  void index_standby(PairId pair_id, const Standby& standby);
+  void index_standby(const Option& option, NodeIndex source, const Node& target);
   void unindex_standby(PairId pair_id);
   // The copy stays, and may be continued.
   void stop_standby(PairId pair_id, Time now);
@@ -119,6 +120,7 @@ class StandbyPlanner {
   absl::btree_set<std::pair<NodeIndex, PairId>> by_source_;
   absl::btree_set<std::tuple<NodeIndex, double, PairId>> by_target_;  // The least useful first.
   absl::flat_hash_map<NodeIndex, std::uint64_t> planned_bytes_;
+  absl::flat_hash_map<NodeIndex, std::uint64_t> planned_size_bytes_;
   absl::flat_hash_map<PairId, NodeIndex> reserved_nodes_;  // See reserve_standby().
 
   // Of the current sweep: what all options would cost, by their rounded benefit, and the room.

@@ -343,6 +343,20 @@ TEST_F(StreamingStandbyTest, StandbyThatItsSourceCannotReachIsNotForecastAndIsRe
   EXPECT_EQ(get_status(id).standby_state(), "current");
 }
 
+TEST_F(StreamingStandbyTest, StandbysOfVolumesThatHaveJustBegunToFillSpreadByTheirSizes) {
+  options_.server_count = 9;
+  options_.domain_count = 3;
+  options_.server_capacity = 25 * kGiB;
+  auto& zone = create_zone();
+  for (int index = 0; index < 103; ++index)
+    ASSERT_TRUE(zone.create_volume({.size_bytes = kGiB, .stored_bytes = kMiB}).ok());
+  zone.run_for(seconds(30));
+  ASSERT_EQ(get_status().current_standby_count(), 103);
+  // The mean is 34.3.
+  for (const FluidZone::Server& server : zone.get_servers())
+    EXPECT_LE(server.pair_ids.size() + server.candidates.size(), 36);
+}
+
 TEST_F(StreamingStandbyTest, StandInStartsNoStandbyAndNoMove) {
   options_.policy.is_stand_in = true;
   create_zone();
