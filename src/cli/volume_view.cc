@@ -158,8 +158,10 @@ std::string format_kept_copies(const json& volume, const json& copies) {
       text += fmt::format("  Copies that it has set aside, and lists after this one: {}.\n", count);
     }
   }
-  const auto newest = std::ranges::find_if(copies, [](const json& copy) {
-    return copy.at("reason") != "snapshots_only" && !copy.value("is_set_aside", false);
+  const auto newest = std::ranges::find_if(copies, [&](const json& copy) {
+    return copy.at("reason") != "snapshots_only" &&
+           (copy.at("reason") != "standby" || !is_segmented(volume)) &&
+           !copy.value("is_set_aside", false);
   });
   if (newest == copies.end() || volume.at("health") != "unavailable") return text;
   return text +

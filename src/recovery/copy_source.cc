@@ -690,6 +690,8 @@ void CopySource::complete_copy() {
 }
 
 void CopySource::handle_message(const pb::PeerMessage& message, Buffer payload) {
+  // The probe's sender takes any frame as a sign that this process runs.
+  if (message.has_probe_copy()) link_->send_ping();
   if (state_ == State::kIdle || is_obsolete()) return;
   if (message.has_copy_failure()) {
     failure_ = message.copy_failure();

@@ -54,6 +54,7 @@ class CopyTarget {
     // The blocks that a checksum has shown to differ from those that the source has lost.
     std::set<std::uint64_t> outdated_offsets;
     std::shared_ptr<DirtyChunkLister> lister;  // Of the latest list.
+    std::uint64_t probed_frame_count = 0;      // What the source had sent at the last probe.
     Time idle_since;  // The last message or probe of a running copy, or its end.
   };
 
@@ -90,7 +91,8 @@ class CopyTarget {
   void send_failure(NodeId source, const pb::PeerMessage& request, pb::CopyFailure failure,
                     Sequence required_sequence = {});
   void abandon_candidate(Candidate& candidate);
-  void probe_source(PairId id, Candidate& candidate);
+  // Returns whether it has just found the previous probe unanswered.
+  bool probe_source(PairId id, Candidate& candidate);
   void reclaim_candidates();
   void release_candidate(PairId id);
 

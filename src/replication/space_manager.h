@@ -115,10 +115,10 @@ class SpaceManager {
   [[nodiscard]] bool is_volume_available(PairId id) const {
     return healths_.get_health(id) <= VolumeHealth::kDegraded;
   }
-  // Whether the replica is a standby that an operator may have to promote.
+  // Whether the replica is a standby that an operator may have to promote or export.
   [[nodiscard]] bool is_last_standby(const Replica& replica) const {
     return healths_.get_health(replica.get_id()) == VolumeHealth::kUnavailable &&
-           replica.is_promotable_standby();
+           replica.get_consistent_prefix().has_value();
   }
   // For each eviction that no allocation waits for. A copy with a consistent prefix may have become
   // the last one since the last hint, so its eviction stays pending until the next.

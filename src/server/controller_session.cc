@@ -261,6 +261,7 @@ void ControllerSession::save_state() {
   store_.flush([this, state = state_] {
     durable_state_ = state;
     if (get_feature_level() >= FeatureLevel::kLevel4) replicas_.get_space().enable_credits();
+    if (get_feature_level() >= FeatureLevel::kLevel5) kept_copies_.enable_segment_standbys();
     handlers_.on_state_stored();
   });
 }

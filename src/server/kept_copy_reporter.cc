@@ -45,20 +45,21 @@ pb::KeptCopy describe_copy(const Replica& replica) {
   return copy;
 }
 
+}  // namespace
+
 // The controller lists one copy for each node. The replica goes first, since it can be promoted.
-std::vector<Replica*> list_kept_copies(ReplicaTable& replicas, PairId id) {
-  std::vector<Replica*> copies = replicas.get_images().list_images(id);
-  if (Replica* replica = replicas.find_replica(id);
-      replica != nullptr &&
-      (replica->is_kept_copy() || replicas.get_space().is_last_standby(*replica)))
-    copies.insert(copies.begin(), replica);
+std::vector<Replica*> KeptCopyReporter::list_kept_copies(PairId id) const {
+  std::vector<Replica*> copies = replicas_.get_images().list_images(id);
+  Replica* replica = replicas_.find_replica(id);
+  if (replica == nullptr) return copies;
+  const bool is_listed_standby = replicas_.get_space().is_last_standby(*replica) &&
+                                 (replica->is_promotable_standby() || lists_segment_standbys_);
+  if (replica->is_kept_copy() || is_listed_standby) copies.insert(copies.begin(), replica);
   return copies;
 }
 
-}  // namespace
-
 bool KeptCopyReporter::update_replica(PairId id) {
-  if (const std::vector<Replica*> kept = list_kept_copies(replicas_, id); !kept.empty()) {
+  if (const std::vector<Replica*> kept = list_kept_copies(id); !kept.empty()) {
     pb::KeptCopy copy = describe_copy(*kept.front());
     for (const Replica* hidden : std::span(kept).subspan(1))
       *copy.add_hidden_copies() = describe_copy(*hidden);
@@ -73,7 +74,7 @@ bool KeptCopyReporter::update_replica(PairId id) {
 }
 
 void KeptCopyReporter::discard_listed_copy(const pb::KeptCopy& copy) {
-  const std::vector<Replica*> kept = list_kept_copies(replicas_, PairId(copy.volume_id()));
+  const std::vector<Replica*> kept = list_kept_copies(PairId(copy.volume_id()));
   if (!kept.empty() && !kept.front()->is_candidate() &&
       kept.front()->is_image() == copy.is_set_aside() &&
       have_same_position(describe_copy(*kept.front()), copy)) {

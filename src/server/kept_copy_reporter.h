@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "protocol/membership.pb.h"
 #include "replication/replica_table.h"
@@ -13,6 +14,8 @@ class KeptCopyReporter {
  public:
   explicit KeptCopyReporter(ReplicaTable& replicas) : replicas_(replicas) {}
 
+  // From feature level 5. A controller of 0.5.0 would promote the standby of a segment.
+  void enable_segment_standbys() { lists_segment_standbys_ = true; }
   // Returns whether the controller has not heard of the replica's present state.
   bool update_replica(PairId id);
   // Does nothing unless this node still lists `copy`, so a repeated order deletes no other one.
@@ -22,7 +25,10 @@ class KeptCopyReporter {
   void fill_heartbeat(pb::Heartbeat& heartbeat);
 
  private:
+  [[nodiscard]] std::vector<Replica*> list_kept_copies(PairId id) const;
+
   ReplicaTable& replicas_;
+  bool lists_segment_standbys_ = false;
   std::map<PairId, pb::KeptCopy> copies_;
   absl::btree_set<PairId> unreported_ids_;
 };

@@ -20,8 +20,14 @@ void InboundPeers::broadcast_message(const pb::PeerMessage& message) {
   for (const auto& [node_id, connection_id] : connection_ids_) send(node_id, message);
 }
 
+std::uint64_t InboundPeers::get_frame_count(NodeId node_id) const {
+  const auto found = connection_ids_.find(node_id);
+  return found != connection_ids_.end() ? peers_.at(found->second).frame_count : 0;
+}
+
 void InboundPeers::handle_frame(std::uint64_t connection_id, Frame frame) {
   Peer& peer = peers_.at(connection_id);
+  ++peer.frame_count;
   pb::PeerMessage message;
   if (!frame.parse_into(message) || message.has_hello() != (peer.node_id == 0)) {
     return close_connection(connection_id);

@@ -25,11 +25,14 @@ class InboundPeers {
   // Drops the message if the peer is not connected.
   void send(NodeId node_id, const pb::PeerMessage& message, Buffer payload = {});
   void broadcast_message(const pb::PeerMessage& message);
+  // Of the peer's present connection. 0 without one.
+  [[nodiscard]] std::uint64_t get_frame_count(NodeId node_id) const;
 
  private:
   struct Peer {
     std::unique_ptr<Connection> connection;
     NodeId node_id;  // 0 until its Hello.
+    std::uint64_t frame_count = 0;
   };
 
   void handle_frame(std::uint64_t connection_id, Frame frame);

@@ -38,6 +38,7 @@ class PeerLink final : public PeerChannel {
   using PeerChannel::send;
   void send(const pb::PeerMessage& message, Buffer payload) override;
   void expect_reply() override;
+  void send_ping(Buffer padding = {});
   // Pings the peer with more than any MTU, since a link may lose only large packets.
   void send_large_probe();
   [[nodiscard]] bool has_answered_pings() const {
@@ -63,7 +64,6 @@ class PeerLink final : public PeerChannel {
   void send_overdue_ping();
   void check_overdue_ping();
   void handle_pong();
-  void send_ping(Buffer padding = {});
   void set_state(State state);
 
   PeerLinks& owner_;

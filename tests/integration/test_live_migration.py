@@ -45,6 +45,18 @@ class Migration:
         return volume["attached_host"], (volume["migration"] or {}).get("read_only_host")
 
 
+def test_migration_back_is_refused_until_the_source_has_detached(start_cluster):
+    cluster = start_cluster(agents=2)
+    migration = Migration(cluster)
+    write_range(migration.attach_destination(), b"DEST")
+    migrate_back = ("volume", "attach", "data", "--migrate")
+    assert "is in a live migration" in cluster.cli.run_failing(*migrate_back)
+    migration.source.shutdown()
+    wait_until(lambda: cluster.cli.try_run("volume", "detach", "data").returncode == 0, "step 3")
+    write_range(connect_nbd(cluster.cli.run(*migrate_back)["nbd_uri"]), b"BACK")
+    assert migration.get_hosts() == ("agent-1", "agent-2")
+
+
 @pytest.mark.sanitize
 @with_each_layout
 def test_first_write_hands_over_and_only_a_call_hands_back(start_cluster, layout):

@@ -92,3 +92,30 @@ def test_last_copy_outlasts_the_writes_of_a_volume_on_its_disk(start_cluster):
     assert poll_command(handle, cookie, 60)
     write_range(handle, data[offset:], offset)
     assert read_range(handle, len(data)) == data
+
+
+def test_standby_is_listed_while_both_members_hang(start_cluster):
+    cluster = start_cluster(servers_per_zone=3, server_capacity="32MiB")
+    volume = cluster.create_volume("db", MIB)
+    write_range(connect_nbd(cluster.attach_volume("db")), DATA)
+    standby = wait_for_consistent_standby(cluster)
+    members = [volume["primary"], volume["mirror"]]
+    cluster.pause_processes(*members)
+    wait_until(lambda: list_kept_copies(cluster) == {standby: "standby"}, "it is listed", 120)
+    cluster.resume_processes(*members)
+    wait_until(lambda: list_kept_copies(cluster) == {}, "the volume is available again", 120)
+
+
+def test_last_standby_of_a_segment_keeps_its_server(start_cluster):
+    cluster = start_cluster(servers_per_zone=3, server_capacity="32MiB")
+    volume = cluster.cli.run("volume", "create", "db", "--zone", "a", "--size", MIB,
+                             "--segment-size", 2 * MIB)
+    write_range(connect_nbd(cluster.attach_volume("db")), DATA)
+    standby = wait_for_consistent_standby(cluster)
+    cluster.kill_processes(volume["segments"][0]["primary"], volume["segments"][0]["mirror"])
+    wait_until(lambda: list_kept_copies(cluster) == {standby: "standby"}, "it is listed", 60)
+    servers = cluster.cli.run("server", "list", "--zone", "a")["servers"]
+    assert [server["retention_reason"] for server in servers if server["name"] == standby] != [None]
+    wait_until(lambda: "of different times" in cluster.cli.run_failing(
+        "volume", "promote", "a/db", "--from", standby, "--segment", 0, "--accept-data-loss"),
+        "the promotion is refused for its segments", 60)

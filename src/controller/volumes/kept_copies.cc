@@ -183,6 +183,12 @@ Status apply_promotion(const ZoneState& zone, const pb::CopySelector& selector,
                       "the copy on server {} has only snapshots of volume {}: promote another copy",
                       selector.server_name(), record.name());
   }
+  if (holder->kept_copies.at(id).reason() == pb::KeptCopy::STANDBY && record.has_layout()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the standbys of the segments of volume {} are of different times: save the "
+                      "one on server {} with `bulkhead volume export --segment {}`",
+                      record.name(), selector.server_name(), index);
+  }
   if (holder->kept_copies.at(id).is_set_aside()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "the copy of volume {} on server {} was set aside: promote another copy, or "

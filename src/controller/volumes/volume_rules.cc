@@ -134,6 +134,10 @@ Status apply_attach(pb::VolumeRecord& record, const pb::AttachVolume& attach,
     record.set_attached_host(attach.host());
     record.mutable_attachment()->set_number(record.attachment_number());
     record.mutable_attachment()->set_agent_id(attach.agent_id());
+  } else if (attach.is_migration() && record.attachment().peer().is_source() &&
+             is_migration_peer(record, attach)) {
+    // It would never get the write access back, so the earlier migration must end first.
+    return add_migration_peer(record, attach, new_secret);
   } else if (!is_holder(record, attach) && !is_migration_peer(record, attach)) {
     if (attach.is_migration()) return add_migration_peer(record, attach, new_secret);
     return make_attached_error(

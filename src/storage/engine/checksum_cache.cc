@@ -10,15 +10,20 @@ namespace bulkhead::storage {
 namespace {
 
 constexpr Duration kIdleTimeout = std::chrono::seconds(10);
-// A checkpoint that cannot read a page replaces it with error markers, which a transient error
-// should not cause. The attempts alternate between the page's two copies.
+// The attempts alternate between the page's two copies.
 constexpr int kMaxReadAttempts = 8;
+// A reset of the disk's path fails all reads for a while.
+constexpr Duration kUnreadablePageTimeout = std::chrono::seconds(5);
+constexpr Duration kUnreadablePageRetryDelay = std::chrono::milliseconds(250);
+// If reads fail for good, a timeout for each page would stop the checkpoints and so the writes.
+constexpr Duration kRetrySuspension = std::chrono::seconds(30);
 
 }  // namespace
 
 ChecksumCache::ChecksumCache(Runtime& runtime, FailStopDisk& disk, PageDirectory& directory,
                              std::uint64_t size_limit)
-    : disk_(disk),
+    : runtime_(runtime),
+      disk_(disk),
       directory_(directory),
       page_limit_(std::max<std::size_t>(size_limit / kBlockSize, 1)),
       idle_timer_(runtime) {}
@@ -36,18 +41,43 @@ const ChecksumPage* ChecksumCache::find_page(std::uint32_t page) {
 void ChecksumCache::load_page(std::uint32_t page, Completion completion) {
   std::vector<Completion>& completions = loads_[page];
   completions.push_back(std::move(completion));
-  if (completions.size() == 1) read_page(page, 1);
+  if (completions.size() == 1) read_page(page, 1, false);
 }
 
-void ChecksumCache::read_page(std::uint32_t page, int attempt) {
+void ChecksumCache::load_page_for_update(std::uint32_t page, Completion completion) {
+  retry_load(page, runtime_.get_time() + kUnreadablePageTimeout, std::move(completion));
+}
+
+void ChecksumCache::retry_load(std::uint32_t page, Time deadline, Completion completion) {
+  if (const ChecksumPage* content = find_page(page)) return completion(*content);
+  load_page(page, [this, page, deadline,
+                   completion = std::move(completion)](const ChecksumPage& content) mutable {
+    const Time now = runtime_.get_time();
+    if (!is_load_unreadable_ || now < retries_resume_at_) return completion(content);
+    if (now >= deadline) {
+      retries_resume_at_ = now + kRetrySuspension;
+      return completion(content);
+    }
+    runtime_.schedule(kUnreadablePageRetryDelay,
+                      scope_.wrap([this, page, deadline, completion = std::move(completion),
+                                   lifetime = disk_.get_lifetime()]() mutable {
+                        if (!lifetime.expired()) retry_load(page, deadline, std::move(completion));
+                      }));
+  });
+}
+
+void ChecksumCache::read_page(std::uint32_t page, int attempt, bool has_io_error) {
   const Buffer content = Buffer::allocate(kBlockSize);
   const std::uint64_t offset = attempt % 2 == 1
                                    ? directory_.get_slot_offset(page, directory_.get_slot(page))
                                    : directory_.get_unused_slot_offset(page);
-  disk_.read(offset, content, [this, page, attempt, content](const Status& status) {
-    if (status.ok() && directory_.verify_page(page, content.as_string_view()))
-      return finish_load(page, content);
-    attempt < kMaxReadAttempts ? read_page(page, attempt + 1) : finish_load(page, {});
+  disk_.read(offset, content, [this, page, attempt, has_io_error, content](const Status& status) {
+    const bool is_intact = status.ok() && directory_.verify_page(page, content.as_string_view());
+    const bool has_failed_read = has_io_error || !status.ok();
+    if (!is_intact && attempt < kMaxReadAttempts)
+      return read_page(page, attempt + 1, has_failed_read);
+    is_load_unreadable_ = !is_intact && has_failed_read;
+    finish_load(page, is_intact ? content : Buffer());
   });
 }
 

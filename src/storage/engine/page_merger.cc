@@ -163,7 +163,7 @@ void PageMerger::load_checksum_pages() {
     }
     ++checksum_load_count_;
     ++pending_count_;
-    checksums_.load_page(page, [this, first, end](const ChecksumPage& content) {
+    checksums_.load_page_for_update(page, [this, first, end](const ChecksumPage& content) {
       --checksum_load_count_;
       --pending_count_;
       replace_checksum_page(first, end, content);

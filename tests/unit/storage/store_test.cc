@@ -128,6 +128,19 @@ TEST_F(StoreTest, CheckpointSurvivesATransientReadError) {
   EXPECT_EQ(store_.read(kVolume, 0, 2), (Tags{1, 2}));
 }
 
+TEST_F(StoreTest, CheckpointKeepsTheChecksumsWhileAllReadsFailForSeconds) {
+  store_.write(kVolume, 0, {1});
+  store_.run_until_idle();
+  store_.medium.get_options().read_error_probability = 1;
+  take_counters();
+  store_.write(kVolume, kBlockSize, {2});
+  ASSERT_TRUE(store_.world.run_until([&] { return store_.medium.get_counters().read_count > 0; }));
+  store_.world.run_for(std::chrono::seconds(3));
+  store_.medium.get_options().read_error_probability = 0;
+  store_.run_until_idle();
+  EXPECT_EQ(store_.read(kVolume, 0, 2), (Tags{1, 2}));
+}
+
 TEST_F(StoreTest, IdleStoreHasNoTimer) {
   store_.write(kVolume, 0, {1});
   store_->commit(kVolume, Sequence(1));
