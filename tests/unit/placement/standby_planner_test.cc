@@ -373,9 +373,10 @@ TEST_F(StreamingStandbyTest, StormEvictsNoStandbyOfAnUntouchedVolume) {
   auto& zone = create_zone();
   std::vector<PairId> ids(540);
   for (std::size_t index = 0; index < ids.size(); ++index) {
-    ids[index] =
-        zone.create_volume({.size_bytes = kGiB, .stored_bytes = (4 + index % 13) * kGiB / 16})
-            .value();
+    ids[index] = zone.create_volume({.size_bytes = kGiB,
+                                     .writes_per_second = 1,
+                                     .stored_bytes = (6 + index % 11) * kGiB / 16})
+                     .value();
   }
   zone.set_copies_instant(true);
   zone.run_for(seconds(60));
