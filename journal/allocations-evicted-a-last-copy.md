@@ -18,8 +18,7 @@ The copy of an unavailable volume is no victim, and its rows count as committed.
 
 No flag is stored and no message is new. The first version visited all standbys for each install on a full disk. The store now keeps their rows as a running sum, and a credit request visits them only if the free space alone does not decide it.
 
-The simulator found a flaw in that version too. After an outage, the controller can call a volume unavailable whose source has already begun its stream, and nobody asked again while the stream ran.
-The standby then counted as committed for good. Such a volume is now queried every 2 s.
+The simulator found [another flaw](streaming-standby-stayed-a-last-copy.md) in that version.
 
 **Cost.** The first eviction in 2 s delays its write by 0.1 s, or its copy by 0.2 s. Standbys leave up to 3% of a shard earlier than before, which placement had not planned for them anyway.
 A disk within a ratio of 1 can now refuse a credit: while it holds a last copy, until a member of that volume returns or an operator promotes or deletes it.
