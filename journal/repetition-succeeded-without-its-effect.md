@@ -7,6 +7,9 @@
 **Fix.** It also refuses a revert after an attach, a snapshot's deletion after a create of the name, and an update whose name, labels, protection or limits have been replaced.
 A repeated promotion after another promotion still succeeds, because the record does not say which call caused its history.
 
+The first version took every higher attachment number for an attachment. The simulator showed that a promotion raises it too, so a pending revert was refused and then took effect
+(`RepeatedRevertTest`). A promotion now carries the remembered calls over to its number.
+
 **Cost.** A repeated update that another caller has overtaken now gets 409 instead of the present state.
 
 **Tests.** `RevertTest.RepetitionFailsOnceTheVolumeHasBeenAttached`, `RevertTest.RepeatedDeletionFailsOnceAnotherSnapshotHasTheName` and `LateCallTest`.

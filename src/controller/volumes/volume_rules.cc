@@ -284,7 +284,13 @@ Status start_promotion(pb::VolumeRecord& record) {
   if (is_attached(record)) {
     fence_attachment(record, /*is_forced=*/true);
   } else {
+    const std::uint64_t previous_number = record.attachment_number();
     end_attachment(record, /*is_forced=*/true);
+    // A repeated revert would take the new number for an attachment.
+    for (pb::AppliedRequest& applied : *record.mutable_applied_requests()) {
+      if (applied.attachment_number() == previous_number)
+        applied.set_attachment_number(record.attachment_number());
+    }
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/volumes/volume_rules.h"
 #include "tests/unit/controller/test_zone.h"
 
 namespace bulkhead {
@@ -58,6 +59,22 @@ TEST_F(LateCallTest, RepeatedUpdateFailsOnceAnotherHasReplacedIt) {
     EXPECT_EQ(update_volume(second), StatusCode::kOk);
     EXPECT_EQ(update_volume(first), StatusCode::kAborted) << first;
   }
+}
+
+TEST(RepeatedRevertTest, PromotionCountsAsNoAttachment) {
+  pb::VolumeRecord record;
+  record.set_name("v");
+  record.set_size_bytes(kMiB);
+  record.mutable_snapshots()->add_entries()->mutable_label()->set_name("s");
+  pb::ControllerRequest revert;
+  revert.set_idempotency_key("r");
+  revert.mutable_change_snapshot()->set_action(pb::ChangeSnapshot::REVERT);
+  revert.mutable_change_snapshot()->set_name("s");
+  pb::ControllerRequest promotion;
+  promotion.mutable_promote_copy();
+  for (const pb::ControllerRequest& request : {revert, promotion, promotion})
+    record = plan_change(record, request, "").value().value();
+  EXPECT_EQ(plan_change(record, revert, "").status(), Status());
 }
 
 }  // namespace
