@@ -39,7 +39,7 @@ void ChecksumReader::build_request(ImageId image, pb::ChecksumRequest request,
              }});
 }
 
-void ChecksumReader::build_reply(ImageId image, pb::ChecksumRequest request,
+void ChecksumReader::build_reply(ImageId image, const pb::ChecksumRequest& request,
                                  absl::AnyInvocable<void(pb::ChecksumReply)> completion) {
   auto compare_digests = [request, completion = std::move(completion)](Page& page) mutable {
     for (int i = 0; i < std::min(request.indexes_size(), request.digests_size()); ++i) {

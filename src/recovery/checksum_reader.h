@@ -25,7 +25,7 @@ class ChecksumReader {
   // Adds the digests of at most `chunk_limit` chunks to `request`, and lowers its `end_index`.
   void build_request(ImageId image, pb::ChecksumRequest request, std::uint32_t chunk_limit,
                      absl::AnyInvocable<void(pb::ChecksumRequest)> completion);
-  void build_reply(ImageId image, pb::ChecksumRequest request,
+  void build_reply(ImageId image, const pb::ChecksumRequest& request,
                    absl::AnyInvocable<void(pb::ChecksumReply)> completion);
   // Passes empty data if the image no longer has `range`.
   void read_data(ImageId image, ByteRange range, bool is_background,

@@ -133,8 +133,9 @@ void MemberComparer::start_step(PairId id, Job& job) {
   // An uncommitted revert would exempt every block from the comparison.
   if (!job.link->is_connected() || stored.committed_sequence < stored.revert_sequence)
     return schedule_step(id, job, job.link->is_failing() ? kLongRetryDelay : kShortRetryDelay);
-  job.step.reset(
-      new Step{.pairing_id = replica->get_pairing_id(), .request_id = runtime_.get_random()});
+  job.step = std::make_unique<Step>();
+  job.step->pairing_id = replica->get_pairing_id();
+  job.step->request_id = runtime_.get_random();
   job.timer.start(kStepTimeout, [this, id, &job] { schedule_step(id, job, Duration::zero()); });
   if (!job.choice || !replica->is_primary() || !start_resolution(*replica, job))
     start_page(*replica, job);
