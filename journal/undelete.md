@@ -27,7 +27,7 @@ case that they do not fit.
 | A write waits for [snapshot space](../docs/using/snapshots.md#quotas-and-space) | The oldest on that disk, until the write fits and 1% of the shard's capacity is freed |
 | A new snapshot or a revert would be refused for lack of space | Enough on all members' disks, and for a snapshot up to 4% of the disk. The call waits for that |
 | A new member lacks the space to fetch a volume's snapshots | Enough on its disk for all of them |
-| A deleted volume has to leave a server that is being drained, and no other server has room, or its spread group forbids those that have | That volume |
+| A deleted volume has to leave a server that is being drained and has no live volume left, and no other server has room, or its spread group forbids those that have | That volume |
 | A tenant has more than 10,000 deleted volumes, and more than its quota of volumes | Its oldest |
 
 A purge for space needs a shortage that the records or the servers' reports show, so a server that only fails to report causes none.

@@ -10,19 +10,22 @@
 
 namespace bulkhead {
 
-PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers)
+PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers,
+                             double zone_ratio)
     : zone_(&zone) {
   for (const auto& [id, node] : zone.nodes.get_nodes()) {
     if (node.is_up() && zone.nodes.is_in_service(id) && !disk_indexes_.contains(id))
-      add_disk(node, !excluded_servers.contains(node.get_member().server_name()));
+      add_disk(node, !excluded_servers.contains(node.get_member().server_name()), zone_ratio);
   }
 }
 
-PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<NodeId>& node_ids)
+PurgeSelector::PurgeSelector(const ZoneState& zone, const std::set<NodeId>& node_ids,
+                             double zone_ratio)
     : zone_(&zone) {
   for (const NodeId id : node_ids) {
     const NodeState* node = zone.nodes.find(id);
-    if (node != nullptr && node->is_up() && !disk_indexes_.contains(id)) add_disk(*node, false);
+    if (node != nullptr && node->is_up() && !disk_indexes_.contains(id))
+      add_disk(*node, false, zone_ratio);
   }
 }
 
@@ -34,7 +37,7 @@ std::uint64_t PurgeSelector::Disk::compute_free_sizes(std::uint64_t provisioned_
   return purged.compute_free_bytes();
 }
 
-void PurgeSelector::add_disk(const NodeState& node, bool takes_replicas) {
+void PurgeSelector::add_disk(const NodeState& node, bool takes_replicas, double zone_ratio) {
   const pb::NodeDescription& description = node.record.description();
   Disk& disk = disks_.emplace_back(Disk{list_pool_ids(node.get_id(), description),
                                         node.get_member().server_name(), description.rack(),
@@ -61,14 +64,18 @@ void PurgeSelector::add_disk(const NodeState& node, bool takes_replicas) {
     disk.shared_bytes += space.shared_purgeable_bytes;
   }
   const std::uint64_t physical_capacity = disk.node_ids.size() * description.capacity_bytes();
-  disk.usage = {
-      physical_capacity,
-      zone_->snapshot_usages.get_node_spaces().get_node_space(node.get_id()).overcommit_ratio,
-      reserved_bytes, subtract_saturating(physical_capacity, committed_bytes)};
+  const double ratio = std::max(
+      zone_ratio,
+      zone_->snapshot_usages.get_node_spaces().get_node_space(node.get_id()).overcommit_ratio);
+  disk.usage = {physical_capacity, ratio, reserved_bytes,
+                subtract_saturating(physical_capacity, committed_bytes)};
+  // The server's own rule. A restarted server applies it late, and 0.5.0 does not report it.
+  disk.is_physically_limited |= disk.is_reported && zone_->feature_level >= FeatureLevel::kLevel4 &&
+                                (ratio > 1 || reserved_bytes > physical_capacity);
   disk.releasable_bytes = std::max<std::int64_t>(purgeable_bytes, 0);
   disk.room.free_bytes = disk.usage.room_bytes;
   disk.room.purgeable_bytes = std::max<std::int64_t>(purgeable_room_bytes, 0);
-  disk.capacity_bytes = compute_disk_limit(*zone_, node);
+  disk.capacity_bytes = compute_disk_limit(node, ratio);
   if (takes_replicas) capacity_bytes_ += disk.capacity_bytes;
   set_free_bytes(disk, disk.reports_room
                            ? disk.compute_free_sizes(0, 0)

@@ -27,10 +27,12 @@ class PurgeSelector {
     bool needs_fetch = false;  // No two holders of the origin have room.
   };
 
-  // `excluded_servers` take no new replicas.
-  PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers);
+  // `excluded_servers` take no new replicas. `zone_ratio` is placement's overcommit ratio, which a
+  // restarted server does not report yet.
+  PurgeSelector(const ZoneState& zone, const std::set<std::string>& excluded_servers,
+                double zone_ratio);
   // Only for the disks of `node_ids`, which take no new replicas.
-  PurgeSelector(const ZoneState& zone, const std::set<NodeId>& node_ids);
+  PurgeSelector(const ZoneState& zone, const std::set<NodeId>& node_ids, double zone_ratio = 1);
 
   // The volume whose replicas the following calls add. It need not be published.
   void set_volume(const pb::VolumeRecord& volume);
@@ -138,7 +140,7 @@ class PurgeSelector {
   [[nodiscard]] std::uint64_t get_capacity_share(double share) const {
     return static_cast<std::uint64_t>(share * static_cast<double>(capacity_bytes_));
   }
-  void add_disk(const NodeState& node, bool takes_replicas);
+  void add_disk(const NodeState& node, bool takes_replicas, double zone_ratio);
   Disk* find_disk(NodeId node_id);
   void set_free_bytes(Disk& disk, std::uint64_t byte_count);
   // Returns the chosen disk, or null.

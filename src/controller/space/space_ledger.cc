@@ -14,11 +14,11 @@ std::vector<NodeId> list_pool_ids(NodeId id, const pb::NodeDescription& descript
   return pool_ids;
 }
 
-std::uint64_t compute_disk_limit(const ZoneState& zone, const NodeState& node) {
+std::uint64_t compute_disk_limit(const NodeState& node, double overcommit_ratio) {
   const pb::NodeDescription& description = node.record.description();
   return get_provisioning_limit(
       list_pool_ids(node.get_id(), description).size() * description.capacity_bytes(),
-      zone.snapshot_usages.get_node_spaces().get_node_space(node.get_id()).overcommit_ratio);
+      overcommit_ratio);
 }
 
 Result<SpaceLedger::Reservation> SpaceLedger::reserve(std::array<NodeId, 2> node_ids,

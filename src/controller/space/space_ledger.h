@@ -11,8 +11,8 @@ namespace bulkhead {
 // The nodes that share the capacity of one disk with the node, which comes first.
 std::vector<NodeId> list_pool_ids(NodeId id, const pb::NodeDescription& description);
 
-// What may be provisioned of the node's disk, by the ratio that the node has reported.
-std::uint64_t compute_disk_limit(const ZoneState& zone, const NodeState& node);
+// What may be provisioned of the node's disk.
+std::uint64_t compute_disk_limit(const NodeState& node, double overcommit_ratio);
 
 // Keeps the volumes of each node within its limit. Placement's reservations end with its term,
 // and a node reports late; the records do neither, and only this leader changes them.

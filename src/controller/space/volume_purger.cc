@@ -90,7 +90,7 @@ bool VolumePurger::has_candidates() const {
 }
 
 PurgeSelector VolumePurger::make_selector(bool counts_reservations) const {
-  PurgeSelector selector(zone_, excluded_servers_);
+  PurgeSelector selector(zone_, excluded_servers_, get_zone_ratio());
   if (counts_reservations || polled_at_ >= settles_at_)
     selector.limit_free_space(status_, counts_reservations);
   return selector;
@@ -120,6 +120,20 @@ void VolumePurger::purge_volumes(const std::set<VolumeId>& ids, const char* reas
   purges.finish();
 }
 
+// A restarted server reports the ratio 1 until its first grants.
+bool VolumePurger::is_shortage_reliable(NodeId node_id) const {
+  const auto space = zone_.snapshot_usages.get_node_spaces().get_node_space(node_id);
+  return zone_.feature_level < FeatureLevel::kLevel4 || zone_ratio_ == 1 ||
+         space.overcommit_ratio > 1 || space.is_physically_limited.value_or(false);
+}
+
+bool VolumePurger::has_live_member(const std::string& server_name) const {
+  return std::ranges::any_of(zone_.nodes.list_server_nodes(server_name), [this](NodeId id) {
+    const VolumeTable::NodeUsage& usage = zone_.volumes.get_node_usage(id);
+    return usage.allocated_bytes > usage.soft_deleted_bytes;
+  });
+}
+
 std::set<NodeId> VolumePurger::list_member_ids(const pb::VolumeRecord& volume) const {
   std::set<NodeId> node_ids;
   for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, volume))
@@ -131,7 +145,7 @@ bool VolumePurger::make_room_for_snapshot(const pb::VolumeRecord& volume) {
   if (is_making_room(VolumeId(volume.volume_id()))) return true;
   if (!has_candidates()) return false;
   const std::set<NodeId> node_ids = list_member_ids(volume);
-  PurgeSelector selector(zone_, node_ids);
+  PurgeSelector selector(zone_, node_ids, get_zone_ratio());
   selector.set_volume(volume);
   std::vector<NodeId> lacking_ids;
   for (const NodeId id : node_ids) {
@@ -147,7 +161,7 @@ bool VolumePurger::make_room_for_snapshot(const pb::VolumeRecord& volume) {
 bool VolumePurger::make_room_for_revert(const pb::VolumeRecord& volume) {
   if (is_making_room(VolumeId(volume.volume_id()))) return true;
   if (!has_candidates()) return false;
-  PurgeSelector selector(zone_, list_member_ids(volume));
+  PurgeSelector selector(zone_, list_member_ids(volume), get_zone_ratio());
   selector.set_volume(volume);
   for (const pb::VolumeRecord* pair : list_pairs(zone_.volumes, volume)) {
     for (const NodeId id : {NodeId(pair->primary_node_id()), NodeId(pair->mirror_node_id())}) {
@@ -162,10 +176,14 @@ bool VolumePurger::make_room_for_revert(const pb::VolumeRecord& volume) {
 bool VolumePurger::start_room_request(const pb::VolumeRecord& volume, const PurgeSelector& selector,
                                       bool is_for_revert) {
   if (selector.get_selected_ids().empty()) return false;
+  const std::set<NodeId> node_ids = list_member_ids(volume);
+  // The caller waits for the ratio only while placement answers.
+  if (!std::ranges::all_of(node_ids, std::bind_front(&VolumePurger::is_shortage_reliable, this)))
+    return !has_poll_failed_;
   const VolumeId id(volume.volume_id());
   RoomRequest& request = room_requests_.try_emplace(id, runtime_).first->second;
   request.is_for_revert = is_for_revert;
-  request.node_ids = list_member_ids(volume);
+  request.node_ids = node_ids;
   purge_volumes(selector.get_selected_ids(),
                 is_for_revert ? "a revert needs its space" : "a snapshot needs its space",
                 scope_.wrap([this, id] { poll_room_request(id, runtime_.get_time()); }));
@@ -206,6 +224,8 @@ void VolumePurger::schedule_scan(Duration delay) {
   timer_.start(delay, [this] {
     if (!has_candidates()) {
       status_.Clear();
+      zone_ratio_.reset();
+      has_poll_failed_ = false;
       return schedule_scan(kPurgeScanInterval);
     }
     purge_expired_volumes();
@@ -238,7 +258,9 @@ void VolumePurger::poll_recovery() {
                   [this, sent_at = runtime_.get_time()](const Result<pb::PlacementReply>& reply) {
                     status_ = reply.ok() ? reply->recovery_status() : pb::RecoveryStatus();
                     polled_at_ = sent_at;
+                    has_poll_failed_ = !reply.ok();
                     if (reply.ok()) {
+                      zone_ratio_ = to_overcommit_ratio(status_.settings().overcommit_ratio());
                       excluded_servers_.clear();
                       draining_servers_.clear();
                     }
@@ -271,7 +293,7 @@ void VolumePurger::select_for_writes(PurgeSelector& selector) const {
     const std::uint64_t lacking_bytes =
         zone_.snapshot_usages.get_node_spaces().get_node_space(id).lacking_bytes;
     if (lacking_bytes == 0 || !node.is_up() || !has_applied_purges(id, runtime_.get_time()) ||
-        !selector.release_bytes(id, lacking_bytes)) {
+        !is_shortage_reliable(id) || !selector.release_bytes(id, lacking_bytes)) {
       continue;
     }
     selector.release_bytes(
@@ -288,7 +310,7 @@ void VolumePurger::select_for_fetches(PurgeSelector& selector) const {
     for (const VolumeId id : usages.get_node_spaces().list_blocked_fetches(node_id)) {
       const pb::VolumeRecord* pair = zone_.volumes.find(id);
       if (pair == nullptr || !is_member(*pair, node_id) || is_soft_deleted(*pair) ||
-          !has_applied_purges(node_id, runtime_.get_time())) {
+          !has_applied_purges(node_id, runtime_.get_time()) || !is_shortage_reliable(node_id)) {
         continue;
       }
       std::uint64_t pinned_bytes = 0;
@@ -321,7 +343,8 @@ bool VolumePurger::has_absent_target(const pb::VolumeRecord& pair, std::uint64_t
     std::uint64_t needed_bytes = size_bytes;
     for (const NodeId pool_id : pool_ids)
       needed_bytes += zone_.volumes.get_node_usage(pool_id).allocated_bytes;
-    if (is_member(pair, id) || needed_bytes <= compute_disk_limit(zone_, node)) return true;
+    if (is_member(pair, id) || needed_bytes <= compute_disk_limit(node, get_zone_ratio()))
+      return true;
   }
   return false;
 }
@@ -339,14 +362,16 @@ void VolumePurger::select_for_copies(PurgeSelector& selector, bool is_for_delete
     const pb::VolumeRecord* volume = zone_.volumes.find(get_owner_id(*pair));
     if (volume == nullptr) continue;
     std::set<std::string_view> source_racks;
-    bool is_drained = false;
+    // A drain that a live volume still holds up may never end, and no purge would help it.
+    bool is_last_of_drain = false;
     for (const std::uint64_t id : {pair->primary_node_id(), pair->mirror_node_id()}) {
       const NodeState* member = zone_.nodes.find(NodeId(id));
       if (member == nullptr) continue;
       const std::string& server_name = member->get_member().server_name();
       if (server_name == entry.source_server())
         source_racks.insert(member->record.description().rack());
-      is_drained |= draining_servers_.contains(server_name);
+      is_last_of_drain |= is_for_deleted_volumes && draining_servers_.contains(server_name) &&
+                          !has_live_member(server_name);
     }
     std::uint64_t size_bytes = get_allocated_size(pair->size_bytes());
     // Only a re-mirror may leave the snapshots behind.
@@ -369,7 +394,7 @@ void VolumePurger::select_for_copies(PurgeSelector& selector, bool is_for_delete
           entry.reason() == "space_reserved") {
         selector.keep_reserve(kWriterReserve, 0);
       }
-    } else if (is_drained) {
+    } else if (is_last_of_drain) {
       selector.add_deleted_copy(VolumeId(volume->volume_id()), size_bytes, source_racks);
     }
   }

@@ -66,6 +66,10 @@ class VolumePurger {
     Timer timer;
   };
 
+  [[nodiscard]] double get_zone_ratio() const { return zone_ratio_.value_or(1); }
+  // False while the node may seem full only because it has not received the zone's ratio.
+  [[nodiscard]] bool is_shortage_reliable(NodeId node_id) const;
+  [[nodiscard]] bool has_live_member(const std::string& server_name) const;
   [[nodiscard]] std::set<NodeId> list_member_ids(const pb::VolumeRecord& volume) const;
   bool start_room_request(const pb::VolumeRecord& volume, const PurgeSelector& selector,
                           bool is_for_revert);
@@ -92,6 +96,8 @@ class VolumePurger {
   std::set<std::string> excluded_servers_;
   std::set<std::string> draining_servers_;  // Of those.
   pb::RecoveryStatus status_;               // Of the last poll.
+  std::optional<double> zone_ratio_;  // Of the last answered poll, while there are candidates.
+  bool has_poll_failed_ = false;
   Time polled_at_ = Time::min();
   // An earlier leader's last deletion may be recent.
   Time settles_at_ = runtime_.get_time() + kSpaceSettlingTime;

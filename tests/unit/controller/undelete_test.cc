@@ -172,6 +172,26 @@ class ThinPurgeTest : public ZoneTest {
     }
     world_.run_for(2s);
   }
+  void set_zone_ratio(double ratio) {
+    recovery_status_.mutable_settings()->set_overcommit_ratio(ratio);
+  }
+  std::ptrdiff_t count_purges_for_snapshot() {
+    start_call("volume {name: 'w'} change_snapshot {name: 's'}");
+    world_.run_for(3s);
+    return count_purged_volumes();
+  }
+  // The first deleted volume has to leave server-1, and placement finds no target.
+  void drain_first_server() {
+    pb::ServerCondition& server = *recovery_status_.add_servers();
+    server.set_server_name("server-1");
+    server.set_mode(pb::SetServerMode::DRAINING);
+    pb::RecoveryEntry& entry = *recovery_status_.add_entries();
+    entry.set_volume_id(deleted_ids_[0]);
+    entry.set_source_server("server-2");
+    entry.set_reason("no_space");
+    entry.set_purpose("drain");
+    world_.run_for(5s);
+  }
   std::ptrdiff_t count_purged_volumes() {
     return std::ranges::count_if(
         deleted_ids_, [this](VolumeId id) { return !get_node(NodeId(1)).configs.contains(id); });
@@ -210,6 +230,79 @@ TEST_F(ThinPurgeTest, WaitingWritePurgesNothingUnlessTheStoredBytesSuffice) {
   get_node(NodeId(1)).space_report->set_lacking_bytes(300 * kMiB);
   world_.run_for(5s);
   EXPECT_EQ(count_purged_volumes(), 0);
+}
+
+TEST_F(ThinPurgeTest, SnapshotPurgesNothingOnAnEmptyDiskAtItsProvisioningLimit) {
+  create_volume("w");
+  set_zone_ratio(2);
+  report_space(2, 2 * kGiB, 700 * kMiB);
+  EXPECT_EQ(count_purges_for_snapshot(), 0);
+}
+
+TEST_F(ThinPurgeTest, SnapshotPurgesNothingOnAnEmptyDiskBeyondItsProvisioningLimit) {
+  create_volume("w");
+  report_space(1, kGiB + 100 * kMiB, 700 * kMiB);
+  EXPECT_EQ(count_purges_for_snapshot(), 0);
+}
+
+TEST_F(ThinPurgeTest, SnapshotPurgesNothingOnARestartedServer) {
+  create_volume("w");
+  set_zone_ratio(2);
+  report_space(1, kGiB, 700 * kMiB);
+  EXPECT_EQ(count_purges_for_snapshot(), 0);
+}
+
+TEST_F(ThinPurgeTest, SnapshotPurgesForPhysicalRoom) {
+  create_volume("w");
+  set_zone_ratio(2);
+  report_space(2, kGiB, 0);
+  EXPECT_EQ(count_purges_for_snapshot(), 1);
+}
+
+TEST_F(ThinPurgeTest, WriteAndFetchPurgeOnlyOnceTheServerHasTheZonesRatio) {
+  const VolumeId id = create_volume("w");
+  set_zone_ratio(2);
+  report_space(1, kGiB, 700 * kMiB);
+  get_node(NodeId(1)).space_report->set_lacking_bytes(kMiB);
+  get_node(NodeId(2)).space_report->add_blocked_fetch_ids(id);
+  world_.run_for(5s);
+  EXPECT_EQ(count_purged_volumes(), 0);
+  set_zone_ratio(1);
+  world_.run_for(5s);
+  EXPECT_GT(count_purged_volumes(), 0);
+}
+
+TEST_F(ThinPurgeTest, UnknownRatioPurgesNothing) {
+  const VolumeId id = create_volume("w");
+  report_space(1, kGiB, 700 * kMiB);
+  is_placement_silent_ = true;
+  replace_leader();
+  get_node(NodeId(1)).space_report->set_lacking_bytes(kMiB);
+  get_node(NodeId(2)).space_report->add_blocked_fetch_ids(id);
+  world_.run_for(10s);
+  EXPECT_EQ(count_purges_for_snapshot(), 0);
+}
+
+TEST_F(ThinPurgeTest, DrainAwaitsADownServerThatHasRoomByTheZonesRatio) {
+  set_zone_ratio(2);
+  report_space(2, 2 * kGiB, 700 * kMiB);
+  // With its snapshots, the volume exceeds a disk's capacity.
+  get_node(NodeId(1)).space_report->mutable_changed_members(0)->set_extra_releasable_bytes(kGiB);
+  get_node(NodeId(4)).process.crash();
+  replace_leader();
+  world_.run_for(10s);
+  drain_first_server();
+  EXPECT_EQ(count_purged_volumes(), 0);
+}
+
+TEST_F(ThinPurgeTest, DrainPurgesItsDeletedVolumeOnlyAfterItsLiveVolumesHaveLeft) {
+  create_volume("w");
+  report_space(1, kGiB, 700 * kMiB);
+  drain_first_server();
+  EXPECT_EQ(count_purged_volumes(), 0);
+  ASSERT_EQ(get_code("volume {name: 'w'} delete_volume {}"), StatusCode::kOk);
+  world_.run_for(5s);
+  EXPECT_EQ(count_purged_volumes(), 1);
 }
 
 }  // namespace
