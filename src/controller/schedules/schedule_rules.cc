@@ -15,14 +15,48 @@
 namespace bulkhead {
 namespace {
 
-constexpr std::size_t kMaxScheduleNameSize = kMaxNameSize - sizeof("20270110T120000Z");
+constexpr std::size_t kRunSuffixSize = std::string_view("-20270110T120000Z").size();
+constexpr std::size_t kMaxScheduleNameSize = kMaxNameSize - kRunSuffixSize;
 constexpr std::uint64_t kMaxIntervalSeconds = std::uint64_t{366} * 24 * 3600;
 constexpr std::uint64_t kMaxKeepCount = 100;
+constexpr std::int64_t kMaxGeneration = std::int64_t{1} << 33;  // Above every Unix time in seconds.
+
+// The volume's newest snapshot from a schedule of this name, with any mark, or null.
+const pb::SnapshotLabel* find_last_run(const pb::Schedule& schedule,
+                                       const pb::VolumeRecord& volume) {
+  const pb::SnapshotPlan::Entry* last = nullptr;
+  for (const pb::SnapshotPlan::Entry& entry : volume.snapshots().entries()) {
+    const std::string& name = entry.label().name();
+    if (entry.label().schedule_id() != 0 && name.starts_with(schedule.name()) &&
+        name.size() == schedule.name().size() + kRunSuffixSize &&
+        (last == nullptr || entry.snapshot_id() > last->snapshot_id())) {
+      last = &entry;
+    }
+  }
+  return last != nullptr ? &last->label() : nullptr;
+}
+
+// Tells apart the periods in which the same volumes have formed the group. Its mark is `base_id`
+// plus twice the generation. After a run of other volumes, that run's time is the next generation.
+std::uint64_t compute_generation(const pb::Schedule& schedule, std::uint64_t base_id,
+                                 const std::vector<const pb::VolumeRecord*>& volumes) {
+  std::uint64_t generation = 0;
+  for (const pb::VolumeRecord* volume : volumes) {
+    const pb::SnapshotLabel* run = find_last_run(schedule, *volume);
+    if (run == nullptr) continue;
+    std::uint64_t value = (run->schedule_id() - base_id) / 2;
+    if (value > kMaxGeneration)
+      value = std::clamp<std::int64_t>(run->created_unix_seconds(), 1, kMaxGeneration);
+    generation = std::max(generation, value);
+  }
+  return generation;
+}
 
 // A group's mark depends on its volumes, because runs that lack a volume must not displace the last
 // ones that have it. Nor must those after its undelete, in which it lags behind the others. The
 // result is never 0, which marks the tenant's own snapshots.
-std::uint64_t compute_owner_id(const pb::Schedule& schedule, std::uint64_t salt,
+std::uint64_t compute_owner_id(const ZoneState& zone, const pb::Schedule& schedule,
+                               std::uint64_t salt,
                                const std::vector<const pb::VolumeRecord*>& volumes) {
   std::uint64_t id = schedule.schedule_id() ^ salt;
   if (schedule.is_group() && !is_bug_injected("retain_across_group_changes")) {
@@ -33,6 +67,9 @@ std::uint64_t compute_owner_id(const pb::Schedule& schedule, std::uint64_t salt,
       const std::string suffix = undelete_count == 0 ? "" : fmt::format("/{}", undelete_count);
       id += compute_fingerprint(std::to_string(volume->volume_id()) + suffix);
     }
+    // A leader of release 0.5.0 knows only generation 0.
+    if (zone.feature_level >= FeatureLevel::kLevel5 && !is_bug_injected("retain_across_undelete"))
+      id += 2 * compute_generation(schedule, id | 1, volumes);
   }
   return id | 1;
 }
@@ -76,7 +113,7 @@ ScheduledSnapshots::ScheduledSnapshots(const ZoneState& zone, const pb::Schedule
                                        std::vector<const pb::VolumeRecord*> volumes)
     : zone_(zone),
       schedule_(schedule),
-      owner_id_(compute_owner_id(schedule, salt, volumes)),
+      owner_id_(compute_owner_id(zone, schedule, salt, volumes)),
       volumes_(std::move(volumes)) {}
 
 bool ScheduledSnapshots::have_members_reported() const {

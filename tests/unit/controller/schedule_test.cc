@@ -165,6 +165,25 @@ TEST_F(ScheduleTest, KeepsTheLastWholeGroupOnceAVolumeIsUndeleted) {
   EXPECT_THAT(list_names(id_), testing::AllOf(Contains(name), SizeIs(3)));
 }
 
+TEST_F(ScheduleTest, KeepsTheRunsOfEachEarlierGroupWhenItsVolumesReturn) {
+  create_labeled_volume("other");
+  create_schedule("keep_count: 1 is_group: true");
+  run_for(130s);
+  for (const char* value : {"web", "db", "web", "db"}) {
+    const std::vector<std::string> names = list_names(id_);
+    ASSERT_EQ(get_code(fmt::format("volume {{name: 'other'}} update_volume "
+                                   "{{labels {{entries {{key: 'app' value: '{}'}}}}}}",
+                                   value)),
+              StatusCode::kOk);
+    run_for(190s);
+    EXPECT_THAT(list_names(id_),
+                testing::AllOf(testing::IsSupersetOf(names), SizeIs(names.size() + 1)));
+  }
+  replace_leader();
+  run_for(130s);
+  EXPECT_THAT(list_names(id_), SizeIs(5));
+}
+
 TEST_F(ScheduleTest, IsLateWhileAVolumeIsDegradedAndLeavesNoPendingSnapshot) {
   create_schedule("keep_count: 1");
   run_for(5s);
