@@ -138,10 +138,20 @@ Result<json> prepare_temporary_snapshot(RegionClient& region, const SnapshotLoca
   return region.ensure_snapshot(snapshot);
 }
 
+// A request with another capacity or other capabilities is no repetition.
+std::string compute_pending_key(const spec::CreateVolumeRequest& request, const CreatePlan& plan) {
+  std::string key =
+      fmt::format("{}/{}/{}", plan.request_digest, request.capacity_range().required_bytes(),
+                  request.capacity_range().limit_bytes());
+  for (const spec::VolumeCapability& capability : request.volume_capabilities())
+    key += "/" + compute_digest(capability.SerializeAsString());
+  return key;
+}
+
 Result<json> start_create(RegionClient& region, const spec::CreateVolumeRequest& request,
                           const CreatePlan& plan, PendingClones& pending_clones) {
-  const bool is_pending =
-      pending_clones.take_request(plan.request_digest, PendingClones::Clock::now());
+  const std::string pending_key = compute_pending_key(request, plan);
+  const bool is_pending = pending_clones.take_request(pending_key, PendingClones::Clock::now());
   const bool has_source_volume = request.volume_content_source().has_volume();
   std::uint64_t minimum_size = get_minimum_size(request.volume_capabilities());
   if (plan.source) {
@@ -154,7 +164,7 @@ Result<json> start_create(RegionClient& region, const spec::CreateVolumeRequest&
                                               plan.source ? minimum_size : kDefaultSize));
   Result<json> volume = send_create(region, plan, plan.zones[0], size, generate_idempotency_key());
   if (has_source_volume && get_reason(volume.status()) == pb::Error::OPERATION_PENDING)
-    pending_clones.add_request(plan.request_digest, PendingClones::Clock::now());
+    pending_clones.add_request(pending_key, PendingClones::Clock::now());
   if (!absl::IsAlreadyExists(volume.status())) return volume;
   // Another caller, or a request of this plugin's predecessor, was first. The next call compares.
   return make_error(StatusCode::kAborted, "volume {} was being created already", plan.name);

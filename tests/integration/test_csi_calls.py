@@ -278,6 +278,22 @@ def test_a_repeated_clone_continues_the_fetch_of_its_snapshot(start_cluster, sta
     assert driver.access_directly(clone_id, lambda handle: read_range(handle, MIB)) == b"x" * MIB
 
 
+def test_a_clone_does_not_use_the_snapshot_of_a_pending_request_of_another_size(
+        start_cluster, start_driver):
+    driver = start_driver(start_cluster(servers_per_zone=4))
+    group = {"spread_group": "group"}
+    source_id = driver.create_volume("source", parameters=group)
+    driver.access_directly(source_id, lambda handle: write_range(handle, b"x" * MIB, 0))
+    fields = {"parameters": group, "volume_content_source": {"volume": {"volume_id": source_id}}}
+    driver.cluster.set_budget("0")
+    with pytest.raises(CsiError, match="UNAVAILABLE.*being copied to further servers"):
+        driver.controller.call("CreateVolume", **make_create_fields("clone", **fields))
+    driver.cluster.set_budget("20%")
+    driver.access_directly(source_id, lambda handle: write_range(handle, b"y" * 4096, 0))
+    clone_id = driver.create_volume("clone", 64 * MIB, **fields)
+    assert driver.access_directly(clone_id, lambda handle: read_range(handle, 4096)) == b"y" * 4096
+
+
 def test_a_create_can_be_repeated_after_a_loss_of_etcd(start_cluster, start_driver):
     driver = start_driver(start_cluster())
     source_id = driver.create_volume("source")
