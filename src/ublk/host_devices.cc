@@ -111,9 +111,12 @@ std::vector<std::uint32_t> list_device_numbers(const fs::path& root) {
 std::optional<std::string> find_device_user(std::uint32_t device_number, const fs::path& root) {
   const std::string disk_name = fmt::format("ublkb{}", device_number);
   DeviceSet devices;
+  // What the kernel shows as the path of a backing file whose mount namespace has ended.
+  std::set<std::string> unmounted_paths;
   for (const std::string& name : {disk_name, disk_name + "p*"}) {
     for (const fs::path& file : find_paths(root, "sys/class/block/" + name + "/dev")) {
       devices.insert(read_value(file));
+      unmounted_paths.insert("/" + file.parent_path().filename().string());
     }
     // These also show lazily unmounted file systems.
     if (!find_paths(root, "sys/fs/*/" + name).empty() ||
@@ -135,7 +138,8 @@ std::optional<std::string> find_device_user(std::uint32_t device_number, const f
     if (names_device(field, namespace_processes, devices)) return "swap";
   }
   for (const fs::path& file : find_paths(root, "sys/block/loop*/loop/backing_file")) {
-    if (names_device(read_value(file), namespace_processes, devices)) {
+    const std::string path = read_value(file);
+    if (unmounted_paths.contains(path) || names_device(path, namespace_processes, devices)) {
       return "device " + file.parent_path().parent_path().filename().string();
     }
   }

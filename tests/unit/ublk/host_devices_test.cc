@@ -55,6 +55,10 @@ TEST_F(HostDevicesTest, FindsEachUserOfADiskOrItsPartition) {
     EXPECT_EQ(take_user(), "a mounted file system");
     create_file("sys/class/block/" + name + "/holders/dm-3");
     EXPECT_EQ(take_user(), "device dm-3");
+    // The mount namespace that created the loop device has ended.
+    create_file("sys/class/block/" + name + "/dev", "259:7\n");
+    create_file("sys/block/loop5/loop/backing_file", "/" + name + "\n");
+    EXPECT_EQ(take_user(), "device loop5");
   }
 }
 
