@@ -33,8 +33,11 @@ SnapshotHealth summarize_snapshot_health(const ZoneState& zone) {
         !pair.has_snapshot_without_holder &&
         std::ranges::all_of(pair.sole_holder_ids, std::bind_front(is_node_up, std::cref(zone)));
     (is_available ? health.degraded_volume_ids : health.unavailable_volume_ids).insert(volume_id);
-    for (const NodeId node_id : pair.supplier_ids)
+    for (const NodeId node_id : pair.supplier_ids) {
       health.supplied_volume_ids.try_emplace(node_id, volume_id);
+      if (!is_available && is_node_up(zone, node_id))
+        health.recoverable_volume_ids.insert(volume_id);
+    }
   }
   const bool has_down_node = std::ranges::any_of(zone.nodes.get_nodes(), [&](const auto& entry) {
     return !entry.second.is_up() && zone.nodes.is_in_service(entry.first);

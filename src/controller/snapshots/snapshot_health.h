@@ -10,6 +10,8 @@ struct SnapshotHealth {
   // By each volume's worst snapshot. Both leave out deleted volumes.
   absl::btree_set<VolumeId> degraded_volume_ids;
   absl::btree_set<VolumeId> unavailable_volume_ids;
+  // The unavailable volumes for which a running node holds a snapshot that a member lacks.
+  absl::btree_set<VolumeId> recoverable_volume_ids;
   // The restorable volumes that are unavailable, or have an unavailable snapshot. It may be
   // incomplete while no node is down.
   absl::btree_set<VolumeId> unavailable_deleted_volume_ids;

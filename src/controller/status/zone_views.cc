@@ -87,11 +87,21 @@ void describe_snapshot_health(const SnapshotHealth& health, pb::ZoneStatus& stat
   status.set_degraded_snapshot_volume_count(health.degraded_volume_ids.size());
   status.set_unavailable_snapshot_volume_count(health.unavailable_volume_ids.size());
   if (health.unavailable_volume_ids.empty()) return;
-  status.add_notices(fmt::format(
-      "a snapshot of volume {} is unavailable (affected volumes: {}): start the servers that are "
-      "down and keep their disks, or delete the snapshot",
-      format_volume_id(*health.unavailable_volume_ids.begin()),
-      health.unavailable_volume_ids.size()));
+  std::vector<VolumeId> recoverable_ids;
+  std::vector<VolumeId> other_ids;
+  for (const VolumeId id : health.unavailable_volume_ids)
+    (health.recoverable_volume_ids.contains(id) ? recoverable_ids : other_ids).push_back(id);
+  const auto add_notice = [&](const std::vector<VolumeId>& ids, std::string_view advice) {
+    if (ids.empty()) return;
+    status.add_notices(
+        fmt::format("a snapshot of volume {} is unavailable (affected volumes: {}): {}",
+                    format_volume_id(ids.front()), ids.size(), advice));
+  };
+  add_notice(other_ids,
+             "start the servers that are down and keep their disks, or delete the snapshot");
+  add_notice(recoverable_ids,
+             "a running server still has a copy; keep it running until the members have fetched "
+             "the snapshot, and start any server that is down");
 }
 
 // A replaced disk is no part of its server, but the replicas that it had still count for the

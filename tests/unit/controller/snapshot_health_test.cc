@@ -56,6 +56,14 @@ TEST_F(SnapshotHealthTest, StatusCountsVolumesByTheirWorstSnapshot) {
   EXPECT_EQ(get_zone_status().unavailable_snapshot_volume_count(), 1);
 }
 
+TEST_F(SnapshotHealthTest, StatusAdvisesNoDeletionWhileARunningServerHasTheSnapshot) {
+  const auto advises_deletion = testing::Contains(HasSubstr("or delete the snapshot"));
+  hold_snapshot_on({3});
+  EXPECT_THAT(get_zone_status().notices(), testing::Not(advises_deletion));
+  crash_node(3);
+  EXPECT_THAT(get_zone_status().notices(), advises_deletion);
+}
+
 TEST_F(SnapshotHealthTest, HolderIsNotDrainedOrRemovedUntilBothMembersHaveTheSnapshot) {
   hold_snapshot_on({1, 3});
   EXPECT_THAT(get_zone_status().nodes(2).retention_reason(), HasSubstr("holds a snapshot"));
