@@ -15,7 +15,6 @@ from harness.zone_load import attach_volumes
 
 VOLUME_COUNT = 30
 LINK_BITS_PER_SECOND = 100_000_000
-FAIR_REPLY_INTERVAL_SECONDS = VOLUME_COUNT * MIB * 8 / LINK_BITS_PER_SECOND
 AVAILABLE_ALGORITHMS = Path("/proc/sys/net/ipv4/tcp_available_congestion_control").read_text()
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
@@ -39,13 +38,19 @@ def limit_link_to_agent(cluster):
                     "latency", "50ms"], check=True, timeout=30)
 
 
-def check_shares(start_cluster, algorithm, seconds):
+def check_shares(start_cluster, algorithm, seconds, snapshot_count=0):
     cluster = start_cluster(netns=True, servers_per_zone=10, shards=2, set="agent.thread_count=1")
     set_congestion_control(cluster, algorithm)
     handles = [connect_nbd(volume["nbd_uri"])
                for volume in attach_volumes(cluster, VOLUME_COUNT, 2 * MIB)]
     for handle in handles:
         write_range(handle, generate_data(2 * MIB))
+    for index in range(snapshot_count):
+        name = f"volume-{index}@base"
+        cluster.cli.run("snapshot", "create", name)
+        handles.append(
+            connect_nbd(cluster.cli.run("volume", "attach", name, "--read-only")["nbd_uri"]))
+    fair_interval_seconds = len(handles) * MIB * 8 / LINK_BITS_PER_SECOND
     limit_link_to_agent(cluster)
     buffer = nbd.Buffer(MIB)
     cookies = {(handle, offset): handle.aio_pread(buffer, offset)
@@ -60,13 +65,18 @@ def check_shares(start_cluster, algorithm, seconds):
                 reply_times[handle] = now
                 cookies[handle, offset] = handle.aio_pread(buffer, offset)
         wait_seconds = now - min(reply_times.values())
-        check_promise(wait_seconds < 3 * FAIR_REPLY_INTERVAL_SECONDS,
+        check_promise(wait_seconds < 3 * fair_interval_seconds,
                       f"a volume has had no reply for {wait_seconds:.1f} s")
         time.sleep(0.01)
 
 
 def test_each_volume_gets_a_third_of_its_fair_share_of_a_saturated_link(start_cluster):
     check_shares(start_cluster, "cubic", seconds=120)
+
+
+@mark_known_issue("Readers of snapshots take a saturated host link from the volumes")
+def test_each_volume_gets_that_share_beside_readers_of_snapshots(start_cluster):
+    check_shares(start_cluster, "cubic", seconds=120, snapshot_count=10)
 
 
 @pytest.mark.skipif("bbr" not in AVAILABLE_ALGORITHMS.split(), reason="the kernel lacks BBR")

@@ -66,6 +66,25 @@ TEST_F(ClonePlannerTest, FetchToAServerWhoseSpaceIsTakenIsAbandoned) {
   EXPECT_EQ(wait_for_reply(reply).status().code(), StatusCode::kResourceExhausted);
 }
 
+// A known issue: no report shows that a fetch advances, so a slow one counts as stuck.
+TEST_F(ClonePlannerTest, SlowFetchIsExpectedToRestart) {
+  const VolumeId source_id = create_volume("v");
+  for (const std::uint64_t node_id : {1, 2}) hold_snapshot(node_id, source_id);
+  world_.run_for(2s);
+  placement_status_ = absl::ResourceExhaustedError("no space");
+  new_holder_ids_ = {NodeId(3), NodeId(4)};
+  for (int minute = 0; minute < 6; ++minute) {
+    start_call(kCloneRequest, 60s);
+    world_.run_for(60s);
+  }
+  // A request also lists the nodes that are fetching.
+  const auto start_count = std::ranges::count_if(placement_requests_, [](const auto& request) {
+    return request.place_volume().new_holders().holder_ids_size() == 2;
+  });
+  ASSERT_GE(start_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(start_count, 1), "start_count");
+}
+
 TEST_F(CloneFinisherTest, FailedCloneLeavesNoVolume) {
   start_clone(10s);
   make_replicas_unusable();
