@@ -45,4 +45,9 @@ one from an earlier pair. No fix is safe there: the mark tells the absent source
 and the lone member cannot reach it to take that promise back. The read waits for the next re-mirror and then succeeds
 (`UndecidedBlockTest.CandidateWithTheIntactBlockReturnsItOnlyOnceThePairHasIt`).
 
+A second review tried to remove that wait, and confirmed that no rule on the lone member can. Two tests begin in the same state. In the one above, the candidate is alone. In
+`UnacknowledgedWriteIsTakenAfterTheIntactCandidateIsLost`, its source goes on without it and returns the unacknowledged write. The source cannot tell a lost candidate from one that has served alone for a while, so any answer
+of the candidate could be followed by other content without a write. Only the controller reaches both. It would have to commit that the block may have been read before the read returns, and every later pair would have to honor that.
+That needs a new stored fact, a feature level and a model, and was not built. It would also turn the second test's read into an error.
+
 **Tests.** `IntactStandbyBlockTest`, and `test_restarted_source_takes_its_lost_block_back_from_a_cached_copy`.

@@ -41,4 +41,7 @@ The same two runs apply to an earlier release's CRC32C if A and B have the same 
 A partial fix is possible there: a member could record its last sequence number at the conversion, since a block with an old checksum was stored before it. That helps only a former member that left after the conversion, and
 reverts, clones and reused copies all bring old checksums to later sequence numbers. A mistake in any of them would turn a read error into wrong data, so it was not built. Such a former member is kept for an export while the audit or the mark lasts, and is [set aside](marker-over-an-intact-block.md) if it becomes a target.
 
+A second review looked for a fact that separates the two runs, and found none. The peer's checksum is already used, so only the loss of both members' checksums remains.
+Any copy that lacks the write to the neighbor is in the same position as the former member. The read still fails.
+
 **Tests.** `NeighborOfBadBlockTest`, whose last tests show that an outdated block is refused, and what remains as an expected failure. `FormatTest` has the checksum's properties.

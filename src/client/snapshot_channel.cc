@@ -17,6 +17,7 @@ constexpr std::size_t kMaxSentSnapshotRequestCount = 32;
 // Both double with each failure of a member in a row.
 constexpr Duration kSnapshotReplyTimeout = std::chrono::seconds(1);
 constexpr Duration kSnapshotRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kSnapshotRepairPollInterval = std::chrono::seconds(1);
 constexpr int kMaxDoublingCount = 5;
 constexpr int kMaxBaseFailureCount = 8;  // Each member is asked four times.
 constexpr std::uint64_t kIdleCheckPeriod = 8;
@@ -63,6 +64,7 @@ void SnapshotChannel::submit_request(pb::SnapshotRequest::Kind kind, ByteRange r
 void SnapshotChannel::fail_requests(const Status& status) {
   end_status_.Update(status);
   query_.reset();
+  repair_timer_.stop();
   for (Route* route : {&primary_, &mirror_}) {
     route->connection.reset();
     route->send_timer.stop();
@@ -188,8 +190,8 @@ void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {
   // A member cannot tell a deleted base from one that it has yet to fetch.
   const bool is_base_missing = absl::IsUnavailable(status) && body.base_snapshot_id() != 0 &&
                                failure_count_ >= kMaxBaseFailureCount;
-  if (!status.ok() && !absl::IsDataLoss(status) && !is_base_missing)
-    return handle_failure(route, status);
+  const bool has_bad_block = absl::IsDataLoss(status) || absl::IsAborted(status);
+  if (!status.ok() && !has_bad_block && !is_base_missing) return handle_failure(route, status);
 
   route.sent_ids.erase(id);
   route.failure_count = 0;
@@ -204,18 +206,33 @@ void SnapshotChannel::handle_frame(Route& route, const Frame& frame) {
     other.unsent_ids.insert(id);
     return schedule_sending(other);
   }
-  if (absl::IsDataLoss(status)) {
+  if (has_bad_block) {
     request.damaged_node_ids.insert(node_id);
+    request.awaits_repair |= absl::IsAborted(status);
     for (Route* other : {&primary_, &mirror_}) {
       if (is_damaged(request, *other)) continue;
       other->unsent_ids.insert(id);
       return schedule_sending(*other);
     }
+    if (request.awaits_repair) return postpone_request(id);
   }
   if (!is_base_missing) failure_count_ = 0;
   if (Route& other = get_other_route(route); other.unsent_ids.empty() && other.sent_ids.empty())
     other.failure_count = 0;
   requests_.extract(id).mapped().completion(status, reply, frame.payload);
+}
+
+// The request waits on neither route, and so holds up no other.
+void SnapshotChannel::postpone_request(std::uint64_t id) {
+  Request& request = requests_.at(id);
+  request.damaged_node_ids.clear();
+  request.awaits_repair = false;
+  postponed_ids_.insert(id);
+  if (repair_timer_.is_pending()) return;
+  repair_timer_.start(kSnapshotRepairPollInterval, [this] {
+    preferred_route_->unsent_ids.merge(postponed_ids_);
+    schedule_sending(*preferred_route_);
+  });
 }
 
 // Passes the requests to the other member, except those for which that member has a bad block.

@@ -46,6 +46,7 @@ class SnapshotChannel final : private RequestLimiter::Waiter {
     Completion completion;
     std::set<NodeId> damaged_node_ids;
     std::set<NodeId> holder_ids;  // The nodes that have answered it with data or a bad block.
+    bool awaits_repair = false;   // One of `damaged_node_ids` may yet get the block.
     bool is_charged = false;      // To the limiter.
   };
 
@@ -77,6 +78,7 @@ class SnapshotChannel final : private RequestLimiter::Waiter {
   void start_reply_timer(Route& route);
   void handle_frame(Route& route, const Frame& frame);
   void handle_failure(Route& route, const Status& cause);
+  void postpone_request(std::uint64_t id);
   void locate_members();
   void apply_members(const pb::VolumeConfig& config);
 
@@ -98,6 +100,8 @@ class SnapshotChannel final : private RequestLimiter::Waiter {
   bool is_query_urgent_ = false;
   Status end_status_;
   Timer end_timer_;
+  std::set<std::uint64_t> postponed_ids_;
+  Timer repair_timer_{context_.runtime};
 };
 
 }  // namespace bulkhead

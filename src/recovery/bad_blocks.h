@@ -11,6 +11,9 @@ namespace bulkhead {
 // write removes a mark, so a mark proves that the block has not changed since its origin
 // ("Bad blocks" in docs/internals/replication.md).
 
+// How long a read waits for a last copy of its block that the controller does not know of.
+inline constexpr Duration kLastCopyTimeout = std::chrono::minutes(10);
+
 std::optional<BlockOrigin> find_block_origin(const Store& store, PairId id, std::uint64_t offset);
 // What is known now of the last write to the block.
 BlockOrigin derive_block_origin(const Store& store, const Replica& member, std::uint64_t offset);

@@ -136,6 +136,16 @@ void ChunkSender::resolve_lost_block(const Buffer& data) {
   std::erase(read.content->bad_blocks, *offset);
 }
 
+std::vector<std::uint64_t> ChunkSender::list_next_bad_blocks() const {
+  if (reads_.empty() || !reads_.front()->content) return {};
+  const ChunkRead& read = *reads_.front();
+  std::vector<std::uint64_t> offsets = read.content->bad_blocks;
+  std::erase_if(offsets, [&](std::uint64_t offset) {
+    return (read.mask & compute_block_mask(read.step.index, {offset, kBlockSize})) == 0;
+  });
+  return offsets;
+}
+
 void ChunkSender::skip_zero_blocks(ChunkRead& read) {
   const ReadResult& content = *read.content;
   for (std::uint64_t start = 0; start < read.range.length; start += kBlockSize) {

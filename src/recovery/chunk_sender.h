@@ -51,6 +51,8 @@ class ChunkSender final : public WriteObserver {
   [[nodiscard]] std::optional<std::uint64_t> find_lost_block() const;
   // `data` is the content of that block, or empty if it was not found.
   void resolve_lost_block(const Buffer& data);
+  // The blocks of the next chunk that take_piece() would send as error markers.
+  [[nodiscard]] std::vector<std::uint64_t> list_next_bad_blocks() const;
   // The next message, in the order in which the candidate must apply them.
   std::optional<Piece> take_piece(std::uint64_t size_limit);
   // A message that only raises the watermark, if everything is sent and it trails the commits.

@@ -25,6 +25,7 @@ constexpr Duration kFinalPassDuration = milliseconds(10);
 // What a reserved standby may fall behind to spare tenants, as time at the server's bandwidth.
 constexpr Duration kMaxReservedLag = milliseconds(500);
 constexpr Duration kRepairTimeout = std::chrono::seconds(3);
+constexpr Duration kStandbyRepairDelay = std::chrono::seconds(1);
 constexpr Duration kRetryDelay = milliseconds(200);
 constexpr Duration kPollInterval = milliseconds(100);
 constexpr Duration kWriteRateInterval = milliseconds(900);
@@ -442,6 +443,7 @@ void CopySource::send_data() {
                         context_.read_queues.select_queue(is_background()));
     if (!next_piece_) {
       if (search_next_sent_block()) return;
+      if (defer_error_markers()) return restart_copy(kStandbyRepairDelay);
       const bool yields = should_yield();
       if (yields && now < paused_until_)
         return schedule_step(std::min(paused_until_ - now, kPollInterval));
@@ -556,6 +558,24 @@ bool CopySource::search_next_sent_block() {
   if (!finder_->is_busy())
     finder_->find_block(*offset, [this](const Buffer& data) { sender_->resolve_lost_block(data); });
   return true;
+}
+
+// A standby may retain an image before a marker replaces its block, and a failing disk would fill
+// it with those. Once the marks stop changing, the peer lacks these blocks too.
+bool CopySource::defer_error_markers() {
+  const Replica& replica = *find_replica();
+  const bool may_replace_block = finder_ || sender_->get_sent_watermark() != 0;
+  if (!is_begun_as_standby_ || !may_replace_block || !replica.is_paired()) return false;
+  const std::vector<std::uint64_t> offsets = sender_->list_next_bad_blocks();
+  if (offsets.empty()) return false;
+  const std::uint64_t previous_count = replica.get_bad_block_count();
+  for (const std::uint64_t offset : offsets)
+    mark_bad_block(context_.store, context_.replicas, replica, offset);
+  const std::uint64_t count = replica.get_bad_block_count();
+  const Time now = context_.runtime.get_time();
+  if (std::exchange(last_mark_count_, count) != count || count != previous_count)
+    marks_changed_at_ = now;
+  return now < marks_changed_at_ + kRepairTimeout;
 }
 
 // A block that is repaired before the seal leaves no mark, which only a pair could remove.

@@ -114,6 +114,8 @@ class CopySource {
   // Both return true while the candidate is being searched for a block that this replica has lost.
   bool search_next_sent_block();
   bool search_next_marked_block();
+  // Returns whether a standby's pass must begin again, to let the peer repair its next chunk.
+  bool defer_error_markers();
   std::optional<ChunkSender::Piece> take_piece();
   std::optional<ChunkSender::Piece> take_marks();
   [[nodiscard]] bool should_seal(const Replica& replica);
@@ -177,6 +179,9 @@ class CopySource {
   std::uint64_t written_bytes_per_second_ = 0;
   Time write_rate_sampled_at_;
   std::optional<Time> repair_deadline_;
+  // Both outlast an attempt. See defer_error_markers().
+  std::uint64_t last_mark_count_ = 0;
+  Time marks_changed_at_ = Time::min();
   Time step_due_at_;
   Timer step_timer_;
 };

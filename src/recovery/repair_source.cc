@@ -145,11 +145,16 @@ auto rank_answer(const pb::FetchedBlock& block) {
 
 void RepairSource::handle_request(NodeId sender, const pb::PeerMessage& message,
                                   std::shared_ptr<PeerChannel> relay) {
-  const std::uint64_t offset = get_block_request(message).offset();
-  Reply reply{.receiver = sender,
-              .relay = std::move(relay),
-              .message = make_peer_message(PairId(message.volume_id()), message.exchange_id())};
-  reply.message.mutable_fetched_block()->set_offset(offset);
+  start_search(message, {.receiver = sender, .relay = std::move(relay)});
+}
+
+void RepairSource::send_block_if_found(NodeId sender, const pb::PeerMessage& message) {
+  start_search(message, {.receiver = sender, .needs_payload = true});
+}
+
+void RepairSource::start_search(const pb::PeerMessage& message, Reply reply) {
+  reply.message = make_peer_message(PairId(message.volume_id()), message.exchange_id());
+  reply.message.mutable_fetched_block()->set_offset(get_block_request(message).offset());
   std::vector<PairId> store_ids;
   for (const Replica* holder : list_holders(replicas_, message))
     store_ids.push_back(holder->get_store_id());
@@ -239,6 +244,7 @@ bool RepairSource::Reply::has_exact_block() const {
 }
 
 void RepairSource::queue_reply(Reply reply) {
+  if (reply.needs_payload && reply.payload.empty()) return;
   if (reply.message.fetched_block().outcome() == pb::FetchedBlock::RETRY && reply.payload.empty()) {
     return reply.relay ? reply.relay->send(reply.message)
                        : inbound_.send(reply.receiver, reply.message);

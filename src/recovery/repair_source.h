@@ -25,6 +25,9 @@ class RepairSource {
   // The reply takes the same `relay`, which paces its own bytes.
   void handle_request(NodeId sender, const pb::PeerMessage& message,
                       std::shared_ptr<PeerChannel> relay = nullptr);
+  // For a block that may be on its way to this node. The requester would take a reply without it as
+  // final, so it gets none, and asks again.
+  void send_block_if_found(NodeId sender, const pb::PeerMessage& message);
 
  private:
   struct Reply {
@@ -33,10 +36,12 @@ class RepairSource {
     Time queued_at;
     pb::PeerMessage message;
     Buffer payload;
+    bool needs_payload = false;  // Otherwise it is not sent.
 
     [[nodiscard]] bool has_exact_block() const;
   };
 
+  void start_search(const pb::PeerMessage& message, Reply reply);
   // Each improves a reply that has no exact block, and passes it to the next. The first goes by the
   // versions of the replicas `store_ids`, and the second by the request's checksums.
   void search_replicas(const pb::PeerMessage& request, std::vector<PairId> store_ids, Reply reply);

@@ -22,8 +22,6 @@ constexpr Duration kAttemptTimeout = std::chrono::seconds(2);
 constexpr Duration kMaxAttemptTimeout = std::chrono::minutes(2);
 // How long a single attempt waits for the controller's list of holders.
 constexpr Duration kSearchTimeout = std::chrono::seconds(5);
-// How long a read waits for a last copy of its block that the controller does not know of.
-constexpr Duration kLastCopyTimeout = std::chrono::minutes(10);
 constexpr Duration kConfigQueryInterval = std::chrono::seconds(2);
 // Awaited repairs take turns with the others, so there must be few of those.
 constexpr std::size_t kMaxAttemptCount = 64;
@@ -66,12 +64,14 @@ Repairer::~Repairer() {
 }
 
 void Repairer::repair_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets,
-                             Completion completion, const SubstituteHandler& on_substitute) {
+                             Completion completion, const SubstituteHandler& on_substitute,
+                             const std::shared_ptr<RepairedBlocks>& repaired_blocks) {
   BULKHEAD_CHECK(!offsets.empty() && completion, "pair {:016x}", replica.get_id());
   for (const std::uint64_t offset : offsets) {
     Repair& repair = start_repair(replica, offset);
     repair.is_awaited = repair.reports_loss = true;
     if (on_substitute) repair.on_substitute = on_substitute;
+    if (repaired_blocks) repair.recipients.push_back(repaired_blocks);
     if (offset == offsets.back()) repair.completions.push_back(std::exchange(completion, nullptr));
   }
 }
@@ -582,6 +582,10 @@ void Repairer::store_block(Replica& replica, const Repair& repair, Buffer data) 
   const std::uint64_t offset = repair.range.offset;
   count_repair(repair);
   spdlog::warn("volume {}: repaired the block at offset {}", format_volume_id(id), offset);
+  for (const std::weak_ptr<RepairedBlocks>& recipient : repair.recipients) {
+    // `data` may be a slice of a receive buffer, all of which the recipient would keep.
+    if (const auto blocks = recipient.lock()) (*blocks)[offset] = Buffer::copy_from(data.as_span());
+  }
   replicas_.replace_bad_block(replica, offset, {.data = std::move(data)},
                               store_.get_chunk_version(id, offset / kChunkSize));
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <utility>
@@ -28,6 +29,7 @@ class Repairer {
     bool is_bad = false;  // The peer has a mark, and `data` is the placeholder of its block.
   };
   using SubstituteHandler = std::function<void(std::uint64_t offset, Substitute)>;
+  using RepairedBlocks = std::map<std::uint64_t, Buffer>;  // By their offset.
 
   // The controller answers `query_config` with an update that has the volume's former members.
   Repairer(Runtime& runtime, Store& store, ReplicaTable& replicas, PeerLinks& links, Pacer& pacer,
@@ -39,9 +41,11 @@ class Repairer {
 
   // Waits for as long as the peer is away. `completion` is for the last block. A block with an
   // uncommitted write is repaired only once the peer has that write. Until then it stays bad, and
-  // the peer's content goes to `on_substitute`, if given.
+  // the peer's content goes to `on_substitute`, if given. Each stored block is added to
+  // `repaired_blocks`, if given.
   void repair_blocks(Replica& replica, const std::vector<std::uint64_t>& offsets,
-                     Completion completion, const SubstituteHandler& on_substitute = {});
+                     Completion completion, const SubstituteHandler& on_substitute = {},
+                     const std::shared_ptr<RepairedBlocks>& repaired_blocks = nullptr);
   // Asks each replica once for a marked block. Does nothing and returns false if too many repairs
   // are under way. A failure counts as a loss only if `is_first_attempt`.
   bool try_repair(Replica& replica, std::uint64_t offset, bool is_first_attempt);
@@ -123,6 +127,7 @@ class Repairer {
     Time started_at;
     std::map<HolderKey, Request> requests;
     std::vector<Completion> completions;
+    std::vector<std::weak_ptr<RepairedBlocks>> recipients;
     SubstituteHandler on_substitute;
     CallbackScope scope;
   };

@@ -122,12 +122,14 @@ bool Scrubber::advance_audit() {
     if (Replica* replica = replicas_.find_replica(id); needs_audit(replica)) {
       const Epoch cutover_epoch(replica->get_record().cutover_epoch());
       if (std::exchange(audit_cutover_epoch_, cutover_epoch) != cutover_epoch || !audit_) {
-        audit_ = Walk{.id = id};
+        // It must not count as this pass's verification of a cut.
+        audit_ = Walk{.id = id, .is_clean = false};
       }
-      if (advance_walk(*audit_, *replica,
-                       std::max(options_.bytes_per_second, kMinAuditBytesPerSecond))) {
-        return true;
-      }
+      // No fetch reads a snapshot that both members hold, and a former member may have its blocks.
+      const std::uint64_t rate = std::max(options_.bytes_per_second, kMinAuditBytesPerSecond);
+      do {
+        if (advance_walk(*audit_, *replica, rate)) return true;
+      } while (select_next_image(*audit_));
       // A later audit of this replica must not resume from the saved cursor.
       audit_.reset();
       save_state();

@@ -202,6 +202,11 @@ void SnapshotManager::update_replica(PairId id) {
   if (!goal.retry_timer.is_pending()) queue_goal(id, goal);
 }
 
+void SnapshotManager::retry_fetches(PairId id) {
+  if (const auto goal = goals_.find(id); goal != goals_.end()) goal->second.holder_ids.clear();
+  update_replica(id);
+}
+
 void SnapshotManager::handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   const auto fetch = fetches_.find(PairId(message.volume_id()));
   if (fetch != fetches_.end()) fetch->second.handle_reply(sender, message, std::move(payload));

@@ -18,6 +18,8 @@ class SnapshotManager {
 
   void apply_update(const pb::ConfigUpdate& update);
   void update_replica(PairId id);
+  // Ends the backoff of the pair's fetches.
+  void retry_fetches(PairId id);
   void handle_reply(NodeId sender, const pb::PeerMessage& message, Buffer payload);
   void handle_link_change(const PeerLink& link);
 

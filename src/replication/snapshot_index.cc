@@ -74,14 +74,16 @@ std::vector<std::uint64_t> SnapshotIndex::list_covered_cut_ids(PairId id, Epoch 
                                                                NodeId former_id) const {
   std::vector<std::uint64_t> cut_ids = list_cut_ids(id, /*includes_damaged=*/false);
   for (const auto& [snapshot_id, snapshot] : get_snapshots(id)) {
-    const auto damage = shared_damages_.find({id, snapshot_id});
-    if (damage != shared_damages_.end() && damage->second.epoch == epoch &&
-        damage->second.former_offsets.contains(former_id)) {
-      cut_ids.push_back(snapshot.cut_id());
-    }
+    if (is_damage_shared({id, snapshot_id}, epoch, former_id)) cut_ids.push_back(snapshot.cut_id());
   }
   std::ranges::sort(cut_ids);
   return cut_ids;
+}
+
+bool SnapshotIndex::is_damage_shared(ImageId id, Epoch epoch, NodeId former_id) const {
+  const auto damage = shared_damages_.find(id);
+  return damage != shared_damages_.end() && damage->second.epoch == epoch &&
+         damage->second.former_offsets.contains(former_id);
 }
 
 Status SnapshotIndex::create_snapshot(PairId id, const pb::HeldSnapshot& snapshot) {

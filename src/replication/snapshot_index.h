@@ -45,6 +45,9 @@ class SnapshotIndex {
   [[nodiscard]] std::vector<std::uint64_t> list_covered_cut_ids(PairId id, Epoch epoch,
                                                                 NodeId former_id) const;
 
+  // Whether `former_id`, a former member in `epoch`, lacks every known bad block of the snapshot.
+  [[nodiscard]] bool is_damage_shared(ImageId id, Epoch epoch, NodeId former_id) const;
+
   // See the Store's functions of these names.
   Status create_snapshot(PairId id, const pb::HeldSnapshot& snapshot);
   Status add_snapshot(ImageId base, const pb::HeldSnapshot& snapshot, Sequence sequence,

@@ -88,7 +88,7 @@ void ClientService::handle_frame(ClientId client_id, Frame frame) {
       return snapshot_readers_
           .try_emplace(client_id, context_.runtime, context_.store, context_.replicas,
                        context_.replicator.get_scheduler(), context_.proofs.lease,
-                       context_.controllers, connection)
+                       context_.snapshot_holders, context_.controllers, connection)
           .first->second.handle_request(request);
     case pb::ClientMessage::kRelay:
     case pb::ClientMessage::BODY_NOT_SET:

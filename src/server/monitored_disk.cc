@@ -1,5 +1,7 @@
 #include "server/monitored_disk.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace bulkhead {
@@ -14,6 +16,9 @@ constexpr Duration kMaxOvertakeTime = std::chrono::seconds(5);
 // within these bounds. With a fixed timeout, a very slow disk would alternate between the states.
 constexpr Duration kMinHangTime = std::chrono::seconds(3);
 constexpr Duration kMaxHangTime = std::chrono::seconds(30);
+// Reads count by their offset, so the retries of one bad sector count once.
+constexpr std::size_t kFailedReadLimit = 16;
+constexpr Duration kFailedReadLifetime = std::chrono::seconds(30);
 
 Duration compute_transfer_time(std::uint64_t byte_count) {
   return from_seconds(static_cast<double>(byte_count) / kBytesPerSecond);
@@ -36,7 +41,7 @@ NodeHealth MonitoredDisk::check_health() {
   const Duration wait = operations_.empty() ? Duration() : record_wait(operations_.front(), now);
   if (!slowness_.is_slow(now)) {
     longest_completed_wait_ = {};
-    return NodeHealth::kHealthy;
+    return now < unreadable_until_ ? NodeHealth::kSlow : NodeHealth::kHealthy;
   }
   const Duration timeout = std::clamp(2 * longest_completed_wait_, kMinHangTime, kMaxHangTime);
   return wait >= timeout ? NodeHealth::kHung : NodeHealth::kSlow;
@@ -44,7 +49,25 @@ NodeHealth MonitoredDisk::check_health() {
 
 void MonitoredDisk::read(std::uint64_t offset, Buffer buffer, Completion completion) {
   const std::uint64_t byte_count = buffer.size();
-  disk_.read(offset, std::move(buffer), start_operation(byte_count, 0, std::move(completion)));
+  disk_.read(offset, std::move(buffer),
+             [this, offset, finish = start_operation(byte_count, 0, std::move(completion))](
+                 Status status) mutable {
+               if (!status.ok()) record_failed_read(offset);
+               finish(std::move(status));
+             });
+}
+
+void MonitoredDisk::record_failed_read(std::uint64_t offset) {
+  const Time now = runtime_.get_time();
+  std::erase_if(failed_reads_,
+                [now](const auto& entry) { return now - entry.second > kFailedReadLifetime; });
+  failed_reads_[offset] = now;
+  if (failed_reads_.size() < kFailedReadLimit) return;
+  if (now >= std::exchange(unreadable_until_, now + kFailedReadLifetime)) {
+    spdlog::warn("the disk has failed reads at {} offsets within {} s, and counts as slow",
+                 kFailedReadLimit, to_seconds(kFailedReadLifetime));
+  }
+  failed_reads_.clear();
 }
 
 void MonitoredDisk::write(std::uint64_t offset, std::vector<Buffer> buffers, Durability durability,

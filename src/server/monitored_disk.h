@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "common/duration_histogram.h"
 #include "io/disk.h"
@@ -12,7 +13,8 @@ namespace bulkhead {
 
 // Times a disk's operations, so that a node with a slow or hung disk can give up its volumes. A
 // wait counts only as far as the work that the disk completed meanwhile and the outstanding
-// writes do not explain it, so a long queue alone does not make a disk slow.
+// writes do not explain it, so a long queue alone does not make a disk slow. A disk that fails many
+// reads counts as slow, because each of them waits for a repair.
 class MonitoredDisk final : public Disk {
  public:
   MonitoredDisk(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}
@@ -20,7 +22,9 @@ class MonitoredDisk final : public Disk {
   // Call a few times a second: a hung operation is noticed only here. Returns kHealthy, kSlow or
   // kHung.
   NodeHealth check_health();
-  [[nodiscard]] bool is_slow(Time now) const { return slowness_.is_slow(now); }
+  [[nodiscard]] bool is_slow(Time now) const {
+    return slowness_.is_slow(now) || now < unreadable_until_;
+  }
   [[nodiscard]] const DurationHistogram& get_durations() const { return durations_; }
 
   // Of the oldest outstanding operation. A hung disk adds nothing to get_durations().
@@ -56,6 +60,7 @@ class MonitoredDisk final : public Disk {
 
   Completion start_operation(std::uint64_t read_bytes, std::uint64_t written_bytes,
                              Completion completion);
+  void record_failed_read(std::uint64_t offset);
   // Returns the part of the wait that no work explains.
   Duration record_wait(const Operation& operation, Time now);
 
@@ -68,6 +73,8 @@ class MonitoredDisk final : public Disk {
   SlownessDetector slowness_;
   Duration longest_completed_wait_{};  // Unexplained, since the disk was last healthy.
   DurationHistogram durations_;
+  std::map<std::uint64_t, Time> failed_reads_;  // The recent ones, by their offset.
+  Time unreadable_until_ = Time::min();
 };
 
 }  // namespace bulkhead

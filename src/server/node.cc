@@ -114,6 +114,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                 replicas_,
                 replicator_,
                 repairer_,
+                snapshot_holders_,
                 {replicator_, lease_, controller_, options_.trusts_lease_clock},
                 options_.controllers,
                 activity_,
@@ -164,6 +165,7 @@ Node::Node(Runtime& runtime, Network& network, Store& store, NodeOptions options
                  repairer_.apply_update(update);
                  for (const pb::ConflictChoice& choice : update.conflict_choices())
                    member_comparer_.apply_choice(choice);
+                 snapshot_holders_.apply_update(update);
                  placement_.apply_update(update);
                },
            .on_placement_message =
@@ -333,11 +335,10 @@ void Node::handle_relayed_message(const std::shared_ptr<PeerChannel>& relay,
 
 void Node::handle_recovery_request(NodeId sender, const pb::PeerMessage& message, Buffer payload) {
   if (message.has_catch_up()) return catch_up_.handle_write(sender, nullptr, message, payload);
-  // The block may be on its way. The requester asks again, and would take an answer as final.
   if (message.has_fetch_former_block() &&
       copy_target_.is_refilling_chunk(PairId(message.volume_id()),
                                       message.fetch_former_block().offset())) {
-    return;
+    return repair_source_.send_block_if_found(sender, message);
   }
   if (message.has_fetch_block() || message.has_fetch_former_block()) {
     return repair_source_.handle_request(sender, message);

@@ -12,6 +12,7 @@
 #include "recovery/repair_source.h"
 #include "recovery/repairer.h"
 #include "recovery/scrubber.h"
+#include "recovery/snapshot_holder_tracker.h"
 #include "recovery/snapshot_manager.h"
 #include "recovery/snapshot_source.h"
 #include "replication/former_member_poller.h"
@@ -162,6 +163,12 @@ class Node {
                              recovery_links_,
                              io_dispatcher_.get_scheduler(),
                              [this] { return lease_.is_valid(runtime_.get_time()); }};
+  SnapshotHolderTracker snapshot_holders_{
+      runtime_,
+      replicas_.get_snapshots(),
+      holder_locator_,
+      {.query_config = [this](PairId id) { controller_.query_configs({id}); },
+       .on_holder_returned = [this](PairId id) { snapshots_.retry_fetches(id); }}};
   SnapshotReporter snapshot_reporter_{
       runtime_, store_, replicas_, replicator_.get_space(), replicator_.get_credits(), [this] {
         controller_.schedule_heartbeat();

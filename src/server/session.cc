@@ -23,6 +23,23 @@ constexpr Duration kEarlySuccessionRetryInterval = std::chrono::seconds(4);
 // Within this time, a client whose claim has lost notices that in another segment.
 constexpr Duration kOvertakenClaimDelay = std::chrono::seconds(5);
 
+// A failing disk may lose a repaired block again before the read's other blocks are repaired. Puts
+// each of `repaired_blocks` that has the lost checksum into `content`, which was read from `range`.
+// Returns the offsets of the remaining bad blocks.
+std::vector<std::uint64_t> restore_repaired_blocks(const Repairer::RepairedBlocks& repaired_blocks,
+                                                   ByteRange range, ReadResult& content) {
+  std::vector<std::uint64_t> remaining_offsets;
+  for (std::size_t i = 0; i < content.bad_blocks.size(); ++i) {
+    const std::uint64_t offset = content.bad_blocks[i];
+    const auto block = repaired_blocks.find(offset);
+    if (block != repaired_blocks.end() && is_lost_content(block->second, content.lost_checksums[i]))
+      std::ranges::copy(block->second.as_span(), content.data.data() + (offset - range.offset));
+    else
+      remaining_offsets.push_back(offset);
+  }
+  return remaining_offsets;
+}
+
 }  // namespace
 
 Session::Session(SessionContext& context, Replica& replica, Connection& connection,
@@ -654,9 +671,12 @@ void Session::handle_content(Request request, ReadResult content) {
   Replica* replica = find_replica();
   if (replica == nullptr) return;
   if (!unstarted_reads_.empty()) start_admitted_reads(*replica, context_.runtime.get_time());
-  if (!content.bad_blocks.empty()) {
-    return repair_and_reread(*replica, std::move(request), content.bad_blocks);
-  }
+  const std::vector<std::uint64_t> bad_blocks =
+      request.repaired_blocks
+          ? restore_repaired_blocks(*request.repaired_blocks, request.range, content)
+          : content.bad_blocks;
+  if (!bad_blocks.empty()) return repair_and_reread(*replica, std::move(request), bad_blocks);
+  request.repaired_blocks.reset();
   request.data = std::move(content.data);
   request.reply.emplace();
   finish_read(*replica, std::move(request));
@@ -666,6 +686,9 @@ void Session::repair_and_reread(Replica& replica, Request request,
                                 const std::vector<std::uint64_t>& bad_blocks) {
   const std::uint64_t offset = bad_blocks.back();
   request.ticket = {};
+  if (!request.repaired_blocks)
+    request.repaired_blocks = std::make_shared<Repairer::RepairedBlocks>();
+  const auto repaired_blocks = request.repaired_blocks;
   context_.repairer.repair_blocks(
       replica, bad_blocks,
       scope_.wrap([this, offset, request = std::move(request)](bool is_readable) mutable {
@@ -681,7 +704,8 @@ void Session::repair_and_reread(Replica& replica, Request request,
             make_error(StatusCode::kDataLoss, "the block at offset {} {}", offset,
                        is_conflict ? "differs between the replicas" : "is bad on both replicas"));
         finish_read(*current, std::move(request));
-      }));
+      }),
+      /*on_substitute=*/{}, repaired_blocks);
 }
 
 void Session::describe_blocks(Request request, const ChangePage& page) {

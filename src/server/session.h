@@ -9,6 +9,7 @@
 #include "protocol/data.pb.h"
 #include "protocol/membership.pb.h"
 #include "recovery/repairer.h"
+#include "recovery/snapshot_holder_tracker.h"
 #include "replication/replica_table.h"
 #include "replication/replicator.h"
 #include "replication/snapshot_sequencer.h"
@@ -26,6 +27,7 @@ struct SessionContext {
   ReplicaTable& replicas;
   Replicator& replicator;
   Repairer& repairer;
+  SnapshotHolderTracker& snapshot_holders;
   RoleProver::Context proofs;
   const std::vector<std::string>& controllers;
   ActivityReporter& activity;
@@ -103,6 +105,7 @@ class Session {
     RoleProver::Challenge challenge;
     std::optional<pb::IoReply> reply;
     IoTicket ticket;
+    std::shared_ptr<Repairer::RepairedBlocks> repaired_blocks;  // Null until a read needs one.
 
     [[nodiscard]] bool is_write() const {
       return kind == pb::IoRequest::WRITE || kind == pb::IoRequest::WRITE_ZEROS ||

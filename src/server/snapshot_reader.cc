@@ -130,9 +130,9 @@ void SnapshotReader::start_request(const pb::ClientMessage& message, IoTicket ti
       if (content.bad_blocks.empty())
         return finish_request(message, cut_ids, pb::IoReply(), std::move(content.data));
       replicas_.get_snapshots().mark_damaged(get_requested_image(message), content.bad_blocks);
-      finish_request(message, cut_ids,
-                     make_error(StatusCode::kDataLoss, "the block at offset {} is bad on this node",
-                                content.bad_blocks.front()));
+      finish_request(
+          message, cut_ids,
+          make_bad_block_error(get_requested_image(message), content.bad_blocks.front()));
     };
     return store_.read(image, range, scope_.wrap(std::move(on_content)));
   }
@@ -144,6 +144,16 @@ void SnapshotReader::start_request(const pb::ClientMessage& message, IoTicket ti
     return store_.list_changes(image, Sequence(), range, std::move(on_page));
   store_.list_differences(image, {image.pair_id, SnapshotId(request.base_snapshot_id())}, range,
                           std::move(on_page));
+}
+
+Status SnapshotReader::make_bad_block_error(ImageId image, std::uint64_t offset) {
+  const Replica* replica = replicas_.find_replica(image.pair_id);
+  if (replica != nullptr && holders_.may_repair_snapshot(*replica, image.snapshot_id)) {
+    return make_error(StatusCode::kAborted,
+                      "the block at offset {} is bad on this node, and a former member may have it",
+                      offset);
+  }
+  return make_error(StatusCode::kDataLoss, "the block at offset {} is bad on this node", offset);
 }
 
 // The store's answer for an image that was deleted meanwhile is unspecified.
@@ -162,7 +172,8 @@ void SnapshotReader::send_reply(const pb::ClientMessage& message, Result<pb::IoR
   envelope.set_volume_id(message.volume_id());
   envelope.set_request_id(message.request_id());
   envelope.set_session_id(message.session_id());
-  const bool has_served = reply.ok() || absl::IsDataLoss(reply.status());
+  const bool has_served =
+      reply.ok() || absl::IsDataLoss(reply.status()) || absl::IsAborted(reply.status());
   if (reply.ok()) {
     *envelope.mutable_io() = *std::move(reply);
   } else {

@@ -215,7 +215,7 @@ std::size_t NodeChannel::add_config(VolumeId id, pb::ConfigUpdate& update) {
   if (is_member(*record, node_id_)) {
     push_liveness(zone_.nodes.get_node(get_peer_id(*record, node_id_)));
     push_absence(get_peer_id(*record, node_id_));
-    if (zone_.nodes.get_node(node_id_).bad_block_counts.contains(id)) {
+    if (has_reported_bad_blocks(zone_, node_id_, id)) {
       pb::FormerMembers& members = *update.add_former_members();
       members.set_volume_id(id);
       for (const NodeId holder_id : list_possible_holder_ids(zone_, *record))

@@ -34,6 +34,13 @@ bool may_keep_unrecorded_copy(const NodeState& node, VolumeId id) {
 
 }  // namespace
 
+bool has_reported_bad_blocks(const ZoneState& zone, NodeId node_id, VolumeId id) {
+  const NodeState* node = zone.nodes.find(node_id);
+  return (node != nullptr && node->bad_block_counts.contains(id)) ||
+         std::ranges::any_of(zone.snapshots.get_report(id, node_id).snapshots(),
+                             &pb::HeldSnapshot::is_damaged);
+}
+
 std::vector<NodeId> list_possible_holder_ids(const ZoneState& zone, const pb::VolumeRecord& pair) {
   std::vector<NodeId> ids = list_recorded_holder_ids(zone, pair);
   // Nobody has been removed from a pair in its first epoch.
@@ -73,17 +80,18 @@ bool has_absent_unproven_member(const ZoneState& zone, const pb::VolumeRecord& p
 void add_absent_former_members(const ZoneState& zone, VolumeId first_id, VolumeId end_id,
                                pb::Volume& volume) {
   std::set<std::string> names;
-  for (const auto& [node_id, node] : zone.nodes.get_nodes()) {
-    for (auto count = node.bad_block_counts.lower_bound(first_id);
-         count != node.bad_block_counts.end() && count->first < end_id; ++count) {
-      const pb::VolumeRecord* pair = zone.volumes.find(count->first);
-      if (pair == nullptr || !is_member(*pair, node_id)) continue;
-      for (const NodeId id : list_possible_holder_ids(zone, *pair)) {
-        if (id == kUnknownNodeId) {
-          names.emplace();
-        } else if (!zone.nodes.find(id)->is_up()) {
-          names.insert(zone.nodes.get_server_name(id));
-        }
+  for (VolumeId pair_id = first_id; pair_id < end_id; ++pair_id) {
+    const pb::VolumeRecord* pair = zone.volumes.find(pair_id);
+    if (pair == nullptr ||
+        !(has_reported_bad_blocks(zone, NodeId(pair->primary_node_id()), pair_id) ||
+          has_reported_bad_blocks(zone, NodeId(pair->mirror_node_id()), pair_id))) {
+      continue;
+    }
+    for (const NodeId id : list_possible_holder_ids(zone, *pair)) {
+      if (id == kUnknownNodeId) {
+        names.emplace();
+      } else if (!zone.nodes.find(id)->is_up()) {
+        names.insert(zone.nodes.get_server_name(id));
       }
     }
   }

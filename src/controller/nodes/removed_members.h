@@ -13,6 +13,8 @@ namespace bulkhead {
 // Stands for the nodes that an unaccepted rebuild may lack. It never answers a member.
 inline constexpr NodeId kUnknownNodeId{};
 
+// In the pair's volume or in one of its snapshots.
+bool has_reported_bad_blocks(const ZoneState& zone, NodeId node_id, VolumeId id);
 // Those that keep a copy of `pair`, or are away and may return with one.
 std::vector<NodeId> list_possible_holder_ids(const ZoneState& zone, const pb::VolumeRecord& pair);
 // For a cutover. `pair` has its new members.

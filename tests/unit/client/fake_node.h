@@ -52,6 +52,7 @@ class FakeNode {
   bool holds_writes = false;
   bool has_lease = true;
   std::set<std::uint64_t> bad_offsets;  // Of snapshot reads.
+  Status bad_block_error = absl::DataLossError("bad");
   std::vector<pb::ClientMessage> received;
 
  private:
@@ -138,7 +139,7 @@ class FakeNode {
           reply, Buffer::copy_from(std::span(content_).subspan(read.offset(), read.length())));
     }
     *result.mutable_error() =
-        to_wire_error(can_serve ? absl::DataLossError("bad") : absl::UnavailableError("gone"));
+        to_wire_error(can_serve ? bad_block_error : absl::UnavailableError("gone"));
     result.mutable_controllers()->Add(controllers.begin(), controllers.end());
     peer.send(reply);
   }

@@ -23,6 +23,25 @@ TEST_F(BlockClientTest, BadBlockOfASnapshotHoldsUpNoOtherRead) {
   EXPECT_TRUE(world_.run_until([&] { return absl::IsDataLoss(bad_status); }, 60s));
 }
 
+TEST_F(BlockClientTest, ReadThatAwaitsTheRepairOfASnapshotHoldsUpNoOtherRead) {
+  open_snapshot("controller:1");
+  first_.bad_offsets = second_.bad_offsets = {0};
+  first_.bad_block_error = second_.bad_block_error = absl::AbortedError("a former member has it");
+  std::optional<Status> status;
+  volume_->read({0, kBlockSize}, [&](const Result<Buffer>& data) { status = data.status(); });
+  world_.run_for(20s);
+  const Time started_at = host_.get_time();
+  for (std::uint64_t index = 1; index < 10; ++index)
+    EXPECT_TRUE(read({index * kBlockSize, kBlockSize}).ok());
+  EXPECT_LT(host_.get_time() - started_at, 100ms);
+  first_.bad_block_error = absl::DataLossError("bad");
+  world_.run_for(20s);
+  ASSERT_FALSE(status.has_value());
+  first_.bad_offsets.clear();
+  ASSERT_TRUE(world_.run_until([&] { return status.has_value(); }, 5s));
+  EXPECT_TRUE(status->ok());
+}
+
 TEST_F(BlockClientTest, SnapshotLearnsTheControllersAddressesFromAnAttachCall) {
   open_snapshot("former-controller:1");
   first_.can_serve = second_.can_serve = false;

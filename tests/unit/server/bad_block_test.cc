@@ -2,6 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <bit>
+
 #include "common/injected_bug.h"
 #include "recovery/bad_blocks.h"
 #include "server/kept_copy_reporter.h"
@@ -438,6 +440,63 @@ TEST_F(BadBlockTest, PromotedStandbyIsAuditedBeforeTheLastGoodCopyIsReleased) {
   ASSERT_TRUE(wait_for_release(1));
   EXPECT_TRUE(is_readable_locally(0, kFirstBlock));
   EXPECT_TRUE(is_readable_locally(2, kFirstBlock));
+}
+
+TEST_F(BadBlockTest, StandbyWhosePassIsPausedInsideTheChunkSuppliesTheBlock) {
+  write_cold_blocks({0, kChunkSize}, 'n');
+  write_cold_blocks(kFirstBlock, 'b');
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, 64 * kKiB);
+  const auto count_received_blocks = [&] {
+    return find_replica(2) != nullptr ? std::popcount(get_store(2).get_written_blocks(kVolumeId, 0))
+                                      : 0;
+  };
+  ASSERT_TRUE(world.run_until([&] { return count_received_blocks() > 0; }, 10s));
+  servers[0].grants.mutable_copies(0)->set_bytes_per_second(0);
+  world.run_for(2s);
+  ASSERT_LT(count_received_blocks(), kChunkSize / kBlockSize);
+  for (const std::size_t index : {0, 1}) corrupt_blocks(index, 'b');
+  EXPECT_EQ(read_value(volume_, kFirstBlock), 'b');
+}
+
+// The primary's disk fails every read, and completes writes.
+class UnreadablePrimaryTest : public BadBlockTest {
+ protected:
+  void SetUp() override {
+    for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kMiB)
+      write_cold_blocks({offset, kMiB}, 'b');
+  }
+  void fail_reads() { servers[0].medium->get_options().read_error_probability = 1; }
+};
+
+TEST_F(UnreadablePrimaryTest, Resigns) {
+  ASSERT_EQ(read_value(volume_, kFirstBlock), 'b');
+  fail_reads();
+  start_read(volume_, {0, kMiB});
+  EXPECT_TRUE(world.run_until([&] { return servers[0].report.is_resigning(); }, 5s));
+  servers[0].medium->get_options().read_error_probability = 0;
+  EXPECT_TRUE(world.run_until([&] { return !servers[0].report.is_resigning(); }, 2min));
+}
+
+// The repairs take longer than a repaired block stays in memory.
+TEST_F(UnreadablePrimaryTest, CompletesALargeRead) {
+  servers[0].grants.set_standing_rejoin_rate(100 * kKiB);
+  world.run_for(1s);
+  ASSERT_EQ(read_value(volume_, kFirstBlock), 'b');
+  fail_reads();
+  const PendingRead read = start_read(volume_, {0, kMiB});
+  ASSERT_TRUE(world.run_until([&] { return read->has_value(); }, 2min));
+  EXPECT_EQ((**read)->as_string_view(), std::string(kMiB, 'b'));
+}
+
+TEST_F(UnreadablePrimaryTest, SendsItsStandbyNoErrorMarkerForABlockThatTheMirrorHas) {
+  ASSERT_TRUE(wait_for_standby());
+  world.run_for(30s);  // An idle store drops its checksum pages.
+  servers[0].grants.set_standing_rejoin_rate(100 * kKiB);
+  grant_copy(0, 2, pb::CopyGrant::STANDBY, 64 * kKiB);
+  fail_reads();
+  for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kMiB)
+    start_read(volume_, {offset, kMiB});
+  EXPECT_FALSE(world.run_until([&] { return !list_images(2).empty(); }, 2min));
 }
 
 // The first block is bad on both members of a new pair, which have written its neighbor before

@@ -94,7 +94,9 @@ void ScriptedZone::handle_controller_message(Server& server, Connection& connect
       reply.mutable_update()->add_unavailable_volume_ids(kVolumeId);
   } else if (const Replica* replica = find_replica(&server - servers.data());
              message.has_query() && replica != nullptr && replica->is_member() &&
-             replica->get_bad_block_count() > 0) {
+             (replica->get_bad_block_count() > 0 ||
+              std::ranges::any_of(server.snapshot_reports[kVolumeId].snapshots(),
+                                  &pb::HeldSnapshot::is_damaged))) {
     pb::FormerMembers& members = *reply.mutable_update()->add_former_members();
     members.set_volume_id(kVolumeId);
     for (const std::size_t index : absent_former_indexes)

@@ -66,6 +66,72 @@ TEST_F(ServerSnapshotTest, RevertWaitsForABlockThatOnlyAFormerMemberHas) {
   EXPECT_EQ(read_value(volume_, kFirst), 'a');
 }
 
+// Both members lack a block of the snapshot. Node 1, which is away, has it intact.
+class AbsentSnapshotHolderTest : public ServerSnapshotTest {
+ protected:
+  void SetUp() override {
+    diverge_from_snapshot();
+    world.run_for(10s);
+    corrupt_blocks(0, 'a');
+    kill_server(1);
+    remirror(0, 2);
+    absent_former_indexes = {1};
+  }
+  // Repeats the read on both members, as a client does, until one answers it for good.
+  StatusCode retry_read(Duration timeout) {
+    for (const Duration deadline = world.get_time() + timeout; world.get_time() < deadline;
+         world.run_for(2s)) {
+      const StatusCode first = get_error_code(0, make_request(1, kFirst));
+      const StatusCode second = get_error_code(2, make_request(1, kFirst));
+      if (first == StatusCode::kOk || second == StatusCode::kOk) return StatusCode::kOk;
+      if (first == StatusCode::kDataLoss && second == first) return first;
+    }
+    return StatusCode::kDeadlineExceeded;
+  }
+};
+
+TEST_F(AbsentSnapshotHolderTest, ReadWaitsForItsReturn) {
+  ASSERT_EQ(retry_read(15min), StatusCode::kDeadlineExceeded);
+  start_server(1);
+  EXPECT_EQ(retry_read(30s), StatusCode::kOk);
+}
+
+TEST_F(AbsentSnapshotHolderTest, ReadFailsOnceItIsRemoved) {
+  ASSERT_EQ(retry_read(30s), StatusCode::kDeadlineExceeded);
+  absent_former_indexes.clear();
+  EXPECT_EQ(retry_read(30s), StatusCode::kDataLoss);
+}
+
+TEST_F(AbsentSnapshotHolderTest, ReadFailsIfItLacksTheBlockToo) {
+  corrupt_blocks(1, 'a');
+  ASSERT_EQ(retry_read(30s), StatusCode::kDeadlineExceeded);
+  start_server(1);
+  EXPECT_EQ(retry_read(30s), StatusCode::kDataLoss);
+}
+
+// The copy onto node 1 reads no snapshot, and neither does a fetch, because node 1 has kept it.
+TEST_F(ServerSnapshotTest, AuditReadsTheSnapshotsBeforeAFormerMemberIsReleased) {
+  scrub_options.interval = 10000h;
+  for (const std::size_t index : {0, 1}) {
+    kill_server(index);
+    start_server(index);
+    world.run_for(2s);
+  }
+  diverge_from_snapshot();
+  world.run_for(10s);
+  kill_server(1);
+  remirror(0, 2);
+  ASSERT_NE(find_cut_id(2, 1), 0);
+  kill_server(2);
+  for (const std::size_t index : {0, 1}) corrupt_blocks(index, 'a');
+  start_server(1);
+  remirror(0, 1);
+  start_server(2);
+  ASSERT_TRUE(world.run_until([&] { return is_released(2); }, 120s));
+  for (const std::size_t index : {0, 1})
+    EXPECT_EQ(read_stored(index, {kVolumeId, SnapshotId(1)}, kFirst), 'a');
+}
+
 // Node 1 crashes before the revert's record arrives. Its head has 'b', and only its snapshot has an
 // intact 'a'. Node 2 has replaced it, which completes the revert.
 class StrandedRevertTest : public ServerSnapshotTest {
