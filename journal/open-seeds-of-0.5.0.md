@@ -1,13 +1,13 @@
 # Four failed seeds of the final code of 0.5.0
 
 These seeds of the default mix fail at 132b1fcc, among 100,000. Each replays with `bulkhead-sim --replay SEED` in a GCC build, and fails in the same way at 599e6f80.
-They were traced only as far as this entry says. No fix has been tried, and none has an expected failure.
+They were traced only as far as this entry says.
 
 ## A read waits although a standby has its block
 
 In 50251976 (`lost_block`), the simulator corrupts one block on both members, just after a revert. That is beyond the fault model, but a standby should supply the block.
 The standby has it intact, in a chunk that a pass has begun and not finished. It answers none of the members' requests, and the pass does not continue either, so the read still waits after 10 minutes.
-The pass and the repair probably wait for each other.
+It has since been [traced and fixed](paused-standby-answered-no-repair.md).
 
 ## A re-mirror is refused again and again
 
@@ -23,4 +23,4 @@ It has since been [traced](rebuild-chose-a-removed-primary.md).
 ## A promotion is expected after the volume has recovered
 
 In 50242681 (`stuck_promotion`), both members are killed, but one restarts and pairs with the standby. The controller rightly refuses the operator's promotion, and the simulator still waits for it.
-This looks like an error of the simulator.
+It was one of the simulator: a restart that an earlier fault had scheduled brought the member back. The check now ends once a cutover has made the standby a member, and the other checks apply as usual.

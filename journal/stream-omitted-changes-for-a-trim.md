@@ -28,7 +28,11 @@ The standby now also applies the rule for the watermark itself, because a source
 
 **Cost.** A stream sends the writes that were trimmed again during its last pass, which the queue's 64 MiB bound.
 
-**Tests.** The three of `LastPassTest`, one for each row. The first fails only without both rules, which are the injected bugs `trim_supersedes` and `watermark_passes_omitted`.
+**Tests.** The three of `LastPassTest`, one for each row. The first fails only without both rules, which are the injected bugs `omit_repeated_trim` and `watermark_passes_omitted`.
+
+**The simulator.** Random faults rarely fall between the two batches that matter, so `LastPassRace` arranges that in some runs of the default mix. It evicts a standby, hangs its successor's disk during the last pass, and trims
+one range twice, or writes and trims it. At the first batch it overflows the queue or kills a member. `omit_repeated_trim` with `watermark_passes_omitted`, `omit_repeated_long_trim` and `omit_trimmed_write` are the controls of the three rows.
+The third is found by a check of the standby's listing, without an old disk.
 
 ## Leads
 

@@ -83,6 +83,7 @@ class Guest {
   // For `duration`, each write begins when the last one has completed.
   void start_write_chain(Duration duration);
   void read_whole_volume();
+  void start_write(ByteRange range, bool is_zeros);
   // From now on the attachment may end at any time.
   void expect_end() { is_end_expected_ = true; }
 
@@ -91,6 +92,7 @@ class Guest {
   [[nodiscard]] std::uint64_t get_attachment_number() const {
     return std::max(config_.attachment_number(), migrated_attachment_number_);
   }
+  [[nodiscard]] bool can_write() const { return may_write_ && volume_ && !is_end_expected_; }
   [[nodiscard]] std::size_t get_pending_count() const { return start_times_.size(); }
   [[nodiscard]] bool has_pending_operation_from_before(Duration time) const {
     return !start_times_.empty() && *start_times_.begin() < time;
@@ -102,7 +104,6 @@ class Guest {
   void schedule_session_check();
   ByteRange draw_range();
   void start_read(ByteRange range);
-  void start_write(ByteRange range, bool is_zeros);
   // Returns whether the operation succeeded.
   bool complete_operation(const Status& status, bool was_fenced, Duration start_time);
   [[nodiscard]] bool is_fenced() const;

@@ -7,6 +7,7 @@
 #include "sim/system/fault_injector.h"
 #include "sim/system/gray_failure.h"
 #include "sim/system/group_snapshotter.h"
+#include "sim/system/last_pass_race.h"
 #include "sim/system/lost_block_checker.h"
 #include "sim/system/primary_checker.h"
 #include "sim/system/report_checker.h"
@@ -26,6 +27,7 @@ using namespace std::chrono_literals;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kRecoveryTimeout = 10min;
 constexpr double kGrayFailureProbability = 0.2;
+constexpr double kLastPassRaceProbability = 0.5;
 constexpr Duration kGrayFailureTimeout = 2min;
 // Long enough for the servers to delete what they take for obsolete.
 constexpr Duration kCleanupTime = 30s;
@@ -277,6 +279,7 @@ class Simulation {
     }
     if (run_restored_member() && !wait_for_recovery()) return;
     if (run_standby_promotion() && !wait_for_recovery()) return;
+    if (run_last_pass_race() && !wait_for_recovery()) return;
     // The audits read all snapshots from the stores at once, past the servers' limits on reads.
     verdict_.suspend_checks({"long_turn"});
     for (const auto& tenant : tenants_) {
@@ -388,6 +391,28 @@ class Simulation {
     standby_promotion_count_ += promotion.is_committed() ? 1 : 0;
     run_for(random_.draw_duration(0s, 5s));
     zone_.start();
+    return true;
+  }
+
+  // Returns whether it has begun a race.
+  bool run_last_pass_race() {
+    if (zone_.get_options().is_nearly_full || scale_.is_prefilled ||
+        faults_.get_damager().has_damaged_share() ||
+        std::ranges::any_of(zone_.get_servers(), &ServerHost::is_damaged) ||
+        !random_.draw_chance(kLastPassRaceProbability)) {
+      return false;
+    }
+    LastPassRace race(workload_, [this](absl::FunctionRef<bool()> condition, Duration timeout) {
+      return world_.run_until([&] { return is_over() || condition(); }, timeout) && !is_over();
+    });
+    // A standby that the faults have cost returns only with a sweep of placement.
+    for (int attempt = 0; !race.choose_volume(list_drained_guests()); ++attempt) {
+      if (attempt == 5 || is_over()) return false;
+      run_for(3s);
+    }
+    race.run_race();
+    run_for(1s);  // The check sees only what is durable.
+    check_standbys();
     return true;
   }
 

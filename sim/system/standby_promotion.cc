@@ -3,6 +3,8 @@
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace bulkhead::sim {
 namespace {
 
@@ -61,6 +63,9 @@ std::optional<Violation> StandbyPromotion::promote_standby() {
   if (replica != nullptr && replica->is_intact() && replica->get_history().get_id() > history_id_)
     return std::nullopt;
   if (!is_committed()) {
+    // A member has come back, from a restart that was under way, and has paired with the standby.
+    const pb::VolumeRecord& record = zone_.get_volumes().at(get_volume_id(pair_id_)).back();
+    if (std::ranges::count(zone_.get_members(record), holder_) > 0) return std::nullopt;
     if (*is_refused_ || (replica == nullptr && !holder_->list_shards().empty()))
       return std::nullopt;
     pb::ControllerRequest request;

@@ -1,5 +1,7 @@
 #include "recovery/standby_stream.h"
 
+#include <algorithm>
+
 #include "common/injected_bug.h"
 
 namespace bulkhead {
@@ -113,6 +115,18 @@ StandbyStream::Entry StandbyStream::pop_entry(std::uint64_t size_limit) {
   return entry;
 }
 
+// The three ways in which a later trim can hide a change. Each has its own control.
+bool StandbyStream::is_omitted_by_bug(const Entry& entry, const std::deque<Entry>& later) const {
+  return is_bug_injected(!entry.data.empty()               ? "omit_trimmed_write"
+                         : entry.range.length > kMaxIoSize ? "omit_repeated_long_trim"
+                                                           : "omit_repeated_trim") &&
+         std::ranges::any_of(later, [&](const Entry& trim) {
+           return trim.data.empty() && trim.sequence <= pass_version_ &&
+                  trim.range.offset <= entry.range.offset &&
+                  trim.range.get_end() >= entry.range.get_end();
+         });
+}
+
 // The last pass may have sent the later content, which may be the last intact copy by now. Only a
 // write supersedes: a trim that finds no data gets no version, on a member or on the standby, so
 // nothing would show the change that it has replaced.
@@ -124,6 +138,7 @@ void StandbyStream::remove_superseded_blocks() {
       kept.push_front(*entry);
       continue;
     }
+    if (is_omitted_by_bug(*entry, kept)) continue;
     const auto keep_part = [&](std::uint64_t start, std::uint64_t end) {
       if (start >= end) return;
       Entry& part = kept.emplace_front(*entry);
@@ -143,7 +158,7 @@ void StandbyStream::remove_superseded_blocks() {
       start = later->second;
     }
     keep_part(start, entry->range.get_end());
-    if (entry->data.empty() && !is_bug_injected("trim_supersedes")) continue;
+    if (entry->data.empty()) continue;
     later_ends.erase(first_overlap, later);
     later_ends[merged_start] = std::max(start, entry->range.get_end());
   }

@@ -75,6 +75,7 @@ class StandbyStream final : public WriteObserver {
   Entry pop_entry(std::uint64_t size_limit);
   // Removes from the writes up to `pass_version_` the blocks that a later one of them replaces
   // with a payload.
+  [[nodiscard]] bool is_omitted_by_bug(const Entry& entry, const std::deque<Entry>& later) const;
   void remove_superseded_blocks();
   void update_pool_rate();
   // Reports the start of a lag, which no later write may follow.

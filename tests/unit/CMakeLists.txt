@@ -46,7 +46,8 @@ add_unit_bug_test(skip_startup_check server
                   NodeTest.OldDiskThatForgotItsSealDoesNotRejoinBeforeTheControllerAnswers)
 add_unit_bug_test(standby_keeps_first_config server
                   CopyConfigTest.StreamingStandbyStoresEachConfigAndKeepsItsPrefix)
-add_unit_bug_test(trim_supersedes server LastPassTest.PassSendsARepeatedTrimAfterAnOverflow)
+add_unit_bug_test(omit_repeated_long_trim server
+                  LastPassTest.PassSendsARepeatedTrimAfterAnOverflow)
 add_unit_bug_test(watermark_passes_omitted server
                   StandbyStreamTest.WatermarkPassesNoWriteThatWasOmittedForALaterOne)
 add_unit_bug_test(trust_uncompared_copy server ComparisonTest.RemirrorComparesAnUncomparedStandbyFirst)
