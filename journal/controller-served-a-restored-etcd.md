@@ -17,7 +17,8 @@ Only `etcd backup` omitted the schedules' salt and the witness timeout, so a sna
    - Configs are ordered by epoch, attachment number and version, and the later attachment is kept even if the other side has the later epoch.
    - Two pairs in one epoch leave the record unconfirmed until `rebuild accept-volume`. The flag `has_conflicting_config` is stored, because a resumed rebuild would otherwise adopt each pair in turn, and the operator needs the reason.
    - A starting server reports its epochs and attachment numbers, and no server accepts a lower attachment number in its epoch.
-   - Expiry, retention and scheduled backups wait until both members have registered. A purge for space waits for one, because the other may stay down for the whole failure that needs the space.
+   - Expiry and retention wait until both members have registered. At first scheduled backups did too, and an independent tester found that one dead member then stopped them.
+     They now need one member, and delete nothing until both have registered. A purge for space waits for one, because the other may stay down for the whole failure that needs the space.
    - A volume that a server holds and etcd lacks is unavailable, not missing.
 
 `etcd restore`, `etcd mark-restored`, `rebuild accept` and `status` now name the two settings.

@@ -14,7 +14,8 @@ which it seeks in the volume's own zone first. If that fails, it refuses and nam
 | Ask Vault whether the key exists | The documented policy cannot read keys, and a probe by decryption depends on the text of an error |
 | Wait for every zone | A sick zone would stop a tenant's first encrypted create everywhere |
 
-**Cost.** A wrap takes one more call to Vault. A tenant's first one on an instance lists its volumes, and may wait 1.5 s for each other zone that hangs.
+**Cost.** A wrap takes one more call to Vault. A tenant's first one on an instance lists its volumes.
+An independent tester found that this waited 1.5 s for a hung zone, so it now skips a zone that does not answer the API's poll for revocations. That is known within a second.
 A tenant that has only deleted volumes, backups, or volumes in a zone that does not answer still gets a new key.
 
 **Test.** `test_lost_key_is_not_replaced_while_a_volume_needs_it`.

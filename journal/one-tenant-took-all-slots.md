@@ -7,6 +7,9 @@
 **Fix.** A tenant starts a call only while it has fewer in flight than there are free slots. So the first takes at most half, and a second at most half of the rest.
 Its calls count for at most half of the limit, because the limit can fall below what it already holds. A circuit that only one tenant's calls have opened rejects only that tenant.
 
+A further tester divided the same calls among 50 tenants, whose latency still cut the limit to 8. A reply of `pending` therefore no longer lowers it.
+More tenants than slots can still hold them all.
+
 Lending the other half while nobody waits does not work: a started call cannot be preempted, and may take 10 s.
 
 **Cost.** A single tenant has half as many calls in flight: 64 at first, and at most 256.

@@ -7,6 +7,8 @@ that mark on all volumes before any reverts. Each clears its own, so every volum
 
 Comparing the volumes' last reverts at an attach would have saved the commits, but blocks wrongly when groups overlap.
 
+An independent tester found that a change during the marks' commit made the call fail with 412 and leave them. The revisions are now checked only before the marks.
+
 **Cost.** One more commit for each volume. A revert that is refused on every volume also leaves them marked.
 
 **Test.** `SnapshotGroupTest.VolumeThatHasNotFollowedTheRevertCannotBeAttached`.

@@ -11,6 +11,8 @@ A restore rewraps the backup's key if the key service answers within a quarter o
 
 That last change is not sufficient by itself, since a restore must work without the key service. An undelete rewraps nothing, so the check counts deleted volumes.
 
+A further tester found a clone that no listing shows, because it waits for placement. The controller now copies the source's key again when it commits the clone.
+
 **Cost.** At least one more listing of the zone. A restore takes two key calls, and waits about a second for a hung Vault.
 
 **Tests.** `tests/integration/test_key_rotation.py`.

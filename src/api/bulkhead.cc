@@ -25,7 +25,8 @@ Bulkhead::Decisions Bulkhead::submit_call(CallId id, const CallTicket& ticket, T
   return advance_queue(now);
 }
 
-Bulkhead::Decisions Bulkhead::finish_call(CallId id, bool is_answered, Time now) {
+Bulkhead::Decisions Bulkhead::finish_call(CallId id, bool is_answered, Time now,
+                                          bool has_waited_for_volume) {
   const std::size_t in_flight_count = started_calls_.size();
   const auto node = started_calls_.extract(id);
   BULKHEAD_CHECK(!node.empty(), "call {} is not in flight", id);
@@ -34,7 +35,7 @@ Bulkhead::Decisions Bulkhead::finish_call(CallId id, bool is_answered, Time now)
   if (probe_id_ == id) probe_id_.reset();
   progressed_at_ = now;
 
-  limit_.record_call(started_at, now, is_answered, in_flight_count);
+  if (!has_waited_for_volume) limit_.record_call(started_at, now, is_answered, in_flight_count);
   if (is_answered) {
     breaker_.record_success();
   } else if (now - started_at >= options_.min_failure_latency) {

@@ -52,7 +52,9 @@ class Bulkhead {
 
   [[nodiscard]] Decisions submit_call(CallId id, const CallTicket& ticket, Time now);
   // An error that the caller caused is an answer too.
-  [[nodiscard]] Decisions finish_call(CallId id, bool is_answered, Time now);
+  // The latency of a call that has waited for its own volume says nothing about the service.
+  [[nodiscard]] Decisions finish_call(CallId id, bool is_answered, Time now,
+                                      bool has_waited_for_volume = false);
   // Call at get_next_expiry().
   [[nodiscard]] Decisions handle_timer(Time now);
 

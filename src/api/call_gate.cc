@@ -17,10 +17,10 @@ void CallGate::submit_call(const CallTicket& ticket, DecisionCallback on_decisio
   apply_decisions(bulkhead_.submit_call(id, ticket, now));
 }
 
-void CallGate::finish_call(CallId id, bool is_answered) {
+void CallGate::finish_call(CallId id, bool is_answered, bool has_waited_for_volume) {
   const Time now = runtime_.get_time();
   durations_.record_duration(now - submission_times_.extract(id).mapped());
-  apply_decisions(bulkhead_.finish_call(id, is_answered, now));
+  apply_decisions(bulkhead_.finish_call(id, is_answered, now, has_waited_for_volume));
 }
 
 void CallGate::apply_decisions(const Bulkhead::Decisions& decisions) {

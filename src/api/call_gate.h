@@ -29,7 +29,7 @@ class CallGate {
 
   // `on_decision` may run before this returns.
   void submit_call(const CallTicket& ticket, DecisionCallback on_decision);
-  void finish_call(CallId id, bool is_answered);
+  void finish_call(CallId id, bool is_answered, bool has_waited_for_volume);
 
   [[nodiscard]] const std::string& get_description() const { return description_; }
   [[nodiscard]] const Bulkhead& get_bulkhead() const { return bulkhead_; }

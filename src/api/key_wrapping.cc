@@ -21,7 +21,9 @@ class CheckedWrap : public std::enable_shared_from_this<CheckedWrap> {
         on_done_(std::move(on_done)),
         remaining_zones_{&zone} {
     for (auto& [name, other] : call_->context.zones) {
-      if (&other != &zone) remaining_zones_.push_back(&other);
+      // A sick zone must not delay the calls to another.
+      if (&other != &zone && call_->context.revocations->is_zone_answering(name))
+        remaining_zones_.push_back(&other);
     }
   }
 
@@ -52,7 +54,6 @@ class CheckedWrap : public std::enable_shared_from_this<CheckedWrap> {
   }
 
   void handle_page(const Result<pb::ControllerReply>& reply) {
-    // A sick zone must not prevent the calls to another.
     if (!reply.ok() && remaining_zones_.front() == &own_zone_) return on_done_(reply.status());
     if (reply.ok()) {
       for (const pb::Volume& volume : reply->page().volumes()) {

@@ -43,6 +43,12 @@ bool RevocationList::has_read_zone(const std::string& zone) const {
   return zones_.at(zone).digest != 0;
 }
 
+bool RevocationList::is_zone_answering(const std::string& zone) const {
+  const ZoneCopy& copy = zones_.at(zone);
+  return copy.digest != 0 && !copy.has_call_failed &&
+         (copy.timer.is_pending() || runtime_.get_time() - copy.called_at < kSyncInterval);
+}
+
 bool RevocationList::has_read_any_zone() const {
   return std::ranges::any_of(zones_, [](const auto& entry) { return entry.second.digest != 0; });
 }
@@ -64,6 +70,7 @@ void RevocationList::add_token_id(const std::string& token_id) {
 
 void RevocationList::sync_zone(ZoneCopy& zone) {
   zone.timer.stop();
+  zone.called_at = runtime_.get_time();
   save_file();
   pb::ControllerRequest request;
   request.set_is_operator(true);

@@ -36,6 +36,8 @@ class RevocationList {
   }
   // Whether the zone's copy was read since this instance started.
   [[nodiscard]] bool has_read_zone(const std::string& zone) const;
+  // Whether the zone has answered the last poll, and the present one is not overdue.
+  [[nodiscard]] bool is_zone_answering(const std::string& zone) const;
   [[nodiscard]] bool has_read_any_zone() const;
   [[nodiscard]] bool has_read_most_zones() const;
   // Whether the zone's copy takes no further id.
@@ -49,6 +51,7 @@ class RevocationList {
     std::set<std::string> missing_ids;
     std::size_t free_count = 0;  // How many more ids the last copy had room for.
     bool has_call_failed = false;
+    Time called_at;
     Timer timer;  // Pending unless a call is in flight.
   };
   struct Waiter {

@@ -81,10 +81,9 @@ void ZoneClient::call_lane(Lane<Client>& lane, Request request, const CallTicket
               const bool is_timeout = reply.status().code() == StatusCode::kDeadlineExceeded;
               // The service timed out on etcd or placement. A pending operation concerns one
               // volume.
-              const bool is_unavailable =
-                  absl::IsUnavailable(reply.status()) &&
-                  get_reason(reply.status()) != pb::Error::OPERATION_PENDING;
-              lane.gate->finish_call(id, !is_timeout && !is_unavailable);
+              const bool is_pending = get_reason(reply.status()) == pb::Error::OPERATION_PENDING;
+              const bool is_unavailable = absl::IsUnavailable(reply.status()) && !is_pending;
+              lane.gate->finish_call(id, !is_timeout && !is_unavailable, is_pending);
               if (!is_timeout) return completion(std::move(reply));
               completion(make_error(StatusCode::kDeadlineExceeded, "{}: {}",
                                     lane.gate->get_description(), get_message(reply.status())));

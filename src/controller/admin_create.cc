@@ -76,6 +76,11 @@ void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRe
       return finish_create(*call, reservation);
     }
     const VolumeId id(record.volume_id());
+    // A rewrap may have passed the source meanwhile, and cannot have seen this clone.
+    if (record.has_wrapped_key() && call->get_request().create_volume().has_source_volume()) {
+      if (const auto source = find_source_volume(call->get_request()); source.ok())
+        replace_wrapped_key(record, (*source)->wrapped_key()).IgnoreError();
+    }
     write_limiter_.charge_request(call->get_request(), record, runtime_.get_time());
     commit_volume(
         std::move(record), RecordWriter::Priority::kBulk,
@@ -97,6 +102,15 @@ void AdminService::place_volume(const AdminCallPointer& call, const pb::VolumeRe
   clones_.request_plan(call, std::move(sources), record, timeout, std::move(on_placed));
 }
 
+Result<const pb::VolumeRecord*> AdminService::find_source_volume(
+    const pb::ControllerRequest& request) const {
+  pb::ControllerRequest lookup;
+  lookup.set_tenant(request.tenant());
+  lookup.set_is_operator(request.is_operator());
+  *lookup.mutable_volume() = request.create_volume().source_volume();
+  return find_volume(lookup);
+}
+
 Result<std::vector<CloneSource>> AdminService::plan_content(const pb::ControllerRequest& request,
                                                             pb::VolumeRecord& record) const {
   const pb::CreateVolume& create = request.create_volume();
@@ -104,11 +118,7 @@ Result<std::vector<CloneSource>> AdminService::plan_content(const pb::Controller
     BULKHEAD_RETURN_IF_ERROR(assign_wrapped_key(zone_, create, nullptr, record));
     return std::vector<CloneSource>();
   }
-  pb::ControllerRequest lookup;
-  lookup.set_tenant(request.tenant());
-  lookup.set_is_operator(request.is_operator());
-  *lookup.mutable_volume() = create.source_volume();
-  BULKHEAD_ASSIGN_OR_RETURN(source, find_volume(lookup));
+  BULKHEAD_ASSIGN_OR_RETURN(source, find_source_volume(request));
   BULKHEAD_RETURN_IF_ERROR(check_snapshot_catalog(zone_, *source));
   BULKHEAD_RETURN_IF_ERROR(inherit_limit_ceilings(*source, request, record));
   BULKHEAD_RETURN_IF_ERROR(assign_wrapped_key(zone_, create, source, record));

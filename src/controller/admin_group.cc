@@ -206,7 +206,7 @@ void AdminService::mark_group_volumes(const AdminCallPointer& call,
                                       std::vector<pb::VolumeRecord> volumes) {
   if (Status status = write_limiter_.check_request(part, runtime_.get_time()); !status.ok())
     return reply_after_confirmation(call, status);
-  CompletionCounter commits([this, call] { change_group(call); });
+  CompletionCounter commits([this, call] { change_group(call, /*has_marked_volumes=*/true); });
   for (pb::VolumeRecord& volume : volumes) {
     write_limiter_.charge_request(part, volume, runtime_.get_time());
     commit_volume(std::move(volume), RecordWriter::Priority::kRequest, commits.add_callback());
@@ -214,7 +214,7 @@ void AdminService::mark_group_volumes(const AdminCallPointer& call,
   commits.finish();
 }
 
-void AdminService::change_group(const AdminCallPointer& call) {
+void AdminService::change_group(const AdminCallPointer& call, bool has_marked_volumes) {
   const pb::ControllerRequest& request = call->get_request();
   const std::uint64_t group_id = request.snapshot_group().group_id();
   const bool is_revert = request.snapshot_group().action() == GroupRequest::REVERT;
@@ -223,7 +223,9 @@ void AdminService::change_group(const AdminCallPointer& call) {
   // A change in flight may delete a part, whose volume could then never follow the others' revert.
   if (is_revert && !is_bug_injected("revert_changing_group")) {
     if (call->is_abandoned()) return;
-    const auto repeat = [this, call] { change_group(call); };
+    const auto repeat = [this, call, has_marked_volumes] {
+      change_group(call, has_marked_volumes);
+    };
     for (const VolumeId id : *ids) {
       if (configs_.is_changing(id)) return configs_.run_when_idle(id, repeat);
       if (!is_propagated(zone_.volumes, *zone_.volumes.find(id)))
@@ -241,6 +243,15 @@ void AdminService::change_group(const AdminCallPointer& call) {
   if (is_revert) {
     if (!group.ok()) return reply_after_confirmation(call, group.status());
     parts = make_revert_parts(request, *group);
+    // A refusal would now leave the marks behind, and no volume can have been written under them.
+    const auto is_marked = [this](const pb::ControllerRequest& part) {
+      return zone_.volumes.find(VolumeId(part.volume().volume_id()))
+                 ->attributes()
+                 .partly_reverted_snapshot() == part.change_snapshot().name();
+    };
+    if (has_marked_volumes && std::ranges::all_of(parts, is_marked)) {
+      for (pb::ControllerRequest& part : parts) part.clear_revision();
+    }
     Result<std::vector<pb::VolumeRecord>> marked_volumes = plan_group_revert(zone_, *group, parts);
     if (!marked_volumes.ok()) return reply_after_confirmation(call, marked_volumes.status());
     if (!marked_volumes->empty())

@@ -46,6 +46,8 @@ class AdminService {
   Result<std::vector<CloneSource>> plan_content(const pb::ControllerRequest& request,
                                                 pb::VolumeRecord& record) const;
   void reply_with_snapshots(const AdminCallPointer& call);
+  [[nodiscard]] Result<const pb::VolumeRecord*> find_source_volume(
+      const pb::ControllerRequest& request) const;
   void finish_create(const AdminCall& call, Reservation reservation);
   void release_name(const VolumeName& name);
   void change_volume(const AdminCallPointer& call, const SpacePlanner::Plan& plan = {});
@@ -68,7 +70,7 @@ class AdminService {
   // Commits the result of plan_group_revert(), and then continues the call.
   void mark_group_volumes(const AdminCallPointer& call, const pb::ControllerRequest& part,
                           std::vector<pb::VolumeRecord> volumes);
-  void change_group(const AdminCallPointer& call);
+  void change_group(const AdminCallPointer& call, bool has_marked_volumes = false);
   void wait_for_snapshot_space(const AdminCallPointer& call, const char* cause);
   void complete_change(const AdminCallPointer& call, VolumeId id, bool has_committed);
   // Replies with the error unless the volume's record would outlive a loss of etcd.

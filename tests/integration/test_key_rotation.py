@@ -3,10 +3,12 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import MIB, Cli, wait_until
+from harness.api import Api
+from harness.etcd_loss import list_names
 from harness.metrics import read_metrics
 from test_encryption import (
-    IMAGE, RELEASED_PROGRAM, back_up, create_written_volume, list_restore_arguments, needs_release,
-    read_volume, replace_program,
+    IMAGE, RELEASED_PROGRAM, SIZE, back_up, create_written_volume, list_restore_arguments,
+    needs_release, read_volume, replace_program,
 )
 
 REWRAP = ("encryption", "rewrap", "--zone", "a")
@@ -59,6 +61,28 @@ def test_rewrap_covers_clones_that_are_created_meanwhile(cluster):
                    "the first rewrap")
         cli.run("volume", "create", "clone", "--zone", "a", "--from-snapshot", "a/source@s")
         assert [key["name"] for key in rewrap.result()["wrapping_keys"]] == [key_name]
+    assert get_key_name(cluster.get_volume("clone")) == key_name
+
+
+def test_clone_that_waits_for_placement_gets_the_rewrapped_key(start_cluster):
+    cluster = start_cluster(metrics=True)
+    create_written_volume(cluster, "source")
+    placements = list_names(cluster, "placement")
+    api = Api.load(cluster.config_path)
+    body = {"name": "clone", "size_bytes": SIZE,
+            "source": {"volume_id": cluster.get_volume("source")["id"], "snapshot": "s"}}
+    key_name = rotate_key(cluster)
+    cluster.pause_processes(*placements)
+    with ThreadPoolExecutor(1) as pool:
+        headers = {"Idempotency-Key": "clone", "Bulkhead-Timeout-Ms": "10000"}
+        create = ("POST", "/v1/zones/a/volumes", body, headers)
+        call = pool.submit(api.send, *create)
+        gauge = 'api_calls_in_flight{bulkhead="allocation",zone="a"}'
+        wait_until(lambda: call.done() or read_metrics(cluster, "api-1")[gauge] > 0,
+                   "the controller has the call")
+        cluster.cli.run("volume", "rewrap", "a/source")
+        cluster.resume_processes(*placements)
+    wait_until(lambda: api.send(*create).status == 201, "the clone exists", 60)
     assert get_key_name(cluster.get_volume("clone")) == key_name
 
 

@@ -63,11 +63,11 @@ def test_lost_key_is_not_replaced_while_a_volume_needs_it(start_cluster, vault):
     cli.run("volume", "create", "db", "--zone", "a", "--size", SIZE, "--encrypt")
     vault.destroy_key("operator")
     for _ in range(2):
+        wait_until(lambda: not cli.run("volume", "list")["unreachable_zones"],
+                   "the API reaches both zones")
         for zone in "ab":
             assert "restore Vault" in cli.run_failing(*create, zone)
         cluster.restart_processes("api-1")
-        wait_until(lambda: len(cli.run("volume", "list")["unreachable_zones"]) == 0,
-                   "the API reaches both zones")
     cli.run("volume", "delete", "a/db")
     cli.run(*create, "a")
     assert read_volume(cluster, "a/new") == bytes(SIZE)

@@ -116,6 +116,13 @@ ScheduledSnapshots::ScheduledSnapshots(const ZoneState& zone, const pb::Schedule
       owner_id_(compute_owner_id(zone, schedule, salt, volumes)),
       volumes_(std::move(volumes)) {}
 
+bool ScheduledSnapshots::has_each_volume_reported() const {
+  return std::ranges::all_of(volumes_, [this](const pb::VolumeRecord* volume) {
+    return zone_.has_reported(volume->primary_node_id()) ||
+           zone_.has_reported(volume->mirror_node_id());
+  });
+}
+
 bool ScheduledSnapshots::have_members_reported() const {
   return std::ranges::all_of(volumes_, [this](const pb::VolumeRecord* volume) {
     return zone_.have_members_reported(*volume);
@@ -260,7 +267,8 @@ pb::BackupClaim ScheduledSnapshots::describe_backup(const Entry& snapshot) const
   claim.set_owner_id(owner_id_);
   claim.set_schedule_name(schedule_.name());
   claim.set_revision(schedule_.revision());
-  claim.set_keep_count(schedule_.keep_count());
+  // The job ends by deleting older backups, unless this is 0.
+  claim.set_keep_count(have_members_reported() ? schedule_.keep_count() : 0);
   claim.set_snapshot_name(snapshot.label().name());
   claim.set_volume_id(volumes_.front()->volume_id());
   claim.set_cut_id(snapshot.cut_id());

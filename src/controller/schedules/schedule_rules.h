@@ -31,6 +31,8 @@ class ScheduledSnapshots {
 
   // Until then the schedule may be an outdated one from a restored etcd, and deletes nothing.
   [[nodiscard]] bool have_members_reported() const;
+  // By at least one of its members.
+  [[nodiscard]] bool has_each_volume_reported() const;
   // The periods of different volumes and groups begin at different times.
   [[nodiscard]] std::int64_t compute_period(std::int64_t unix_seconds) const;
   [[nodiscard]] bool has_snapshot_in(std::int64_t period) const;

@@ -327,8 +327,7 @@ pb::BackupClaimList ScheduleRunner::poll_backups(const pb::PollBackups& poll) {
     const ScheduledSnapshots::Entry* snapshot =
         snapshots ? snapshots->find_readable(target.claimed_name) : nullptr;
     if (snapshots && snapshot == nullptr) snapshot = snapshots->find_newest();
-    // The job ends by deleting older backups.
-    if (snapshot == nullptr || !snapshots->have_members_reported()) {
+    if (snapshot == nullptr || !snapshots->has_each_volume_reported()) {
       target.backup.is_started = false;
       continue;
     }

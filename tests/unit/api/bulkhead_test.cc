@@ -121,6 +121,15 @@ TEST_F(BulkheadTest, SlowCallsOfOneTenantLeaveSlotsToTheOthers) {
   }
 }
 
+TEST_F(BulkheadTest, WaitsForVolumesDoNotLowerTheLimit) {
+  bulkhead_ = Bulkhead({});
+  const std::size_t limit = bulkhead_.get_limit();
+  submit_call(1);
+  EXPECT_THAT(bulkhead_.finish_call(1, true, now_ += 9s, /*has_waited_for_volume=*/true),
+              IsEmpty());
+  EXPECT_EQ(bulkhead_.get_limit(), limit);
+}
+
 TEST(ConcurrencyLimitTest, FallsOncePerRoundTripAndRecovers) {
   ConcurrencyLimit limit({.minimum = 2, .initial = 90, .maximum = 100});
   const Time start;

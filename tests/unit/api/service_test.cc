@@ -287,6 +287,14 @@ TEST_F(ApiServiceTest, TenantCannotHaveTheOperatorsName) {
             401);
 }
 
+TEST_F(ApiServiceTest, HungZoneIsKnownWithinASecond) {
+  world_.run_for(2s);
+  controllers_.at("a").process.pause();
+  world_.run_for(1100ms);
+  EXPECT_FALSE(instances_.front().service->get_revocations().is_zone_answering("a"));
+  EXPECT_TRUE(instances_.front().service->get_revocations().is_zone_answering("b"));
+}
+
 TEST_F(ApiServiceTest, PendingOperationsDoNotOpenTheCircuit) {
   controllers_.at("a").error =
       add_reason(absl::UnavailableError("no member is up"), pb::Error::OPERATION_PENDING);

@@ -225,6 +225,17 @@ TEST_F(ScheduleTest, StartsNoBackupBeforeTheMembersHaveRegistered) {
   EXPECT_THAT(poll_backups().new_claims(), SizeIs(1));
 }
 
+TEST_F(ScheduleTest, BacksUpWithoutDeletionsWhileOneMemberHasNotRegistered) {
+  create_schedule("keep_count: 1 backup_store: 'main'");
+  run_for(5s);
+  get_node(NodeId(2)).process.pause();
+  replace_leader();
+  run_for(5s);
+  const pb::BackupClaimList list = poll_backups();
+  ASSERT_THAT(list.new_claims(), SizeIs(1));
+  EXPECT_EQ(list.new_claims(0).keep_count(), 0);
+}
+
 TEST_F(ScheduleTest, LateAndRepeatedCallsUndoNothing) {
   const std::string create = "idempotency_key: 'k' " + format_create("keep_count: 1");
   ASSERT_EQ(get_code(create), StatusCode::kOk);

@@ -267,6 +267,20 @@ TEST_F(SnapshotGroupTest, DelayedRevertStartsNowhereAfterAChangeOfOneVolume) {
   EXPECT_EQ(get_error_message("volume {name: 'a'} attach_volume {host: 'h'}"), "");
 }
 
+TEST_F(SnapshotGroupTest, ChangeDuringTheCommitOfTheMarksDoesNotRefuseTheRevert) {
+  const pb::SnapshotGroup group = create_detached_group();
+  etcd_.get_options().latency = {30ms, 30ms};
+  const PendingReply reply = start_call(fmt::format(
+      "snapshot_group {{action: REVERT group_id: {} revisions: [{}, {}]}}", group.group_id(),
+      group.members(0).volume_revision(), group.members(1).volume_revision()));
+  world_.run_for(20ms);
+  start_call("volume {name: 'a'} update_volume {is_protected: true}");
+  world_.run_for(1s);
+  ASSERT_TRUE(is_reverting(first_id_));
+  for (const VolumeId id : {first_id_, second_id_}) answer_revert(id, pb::SNAPSHOT_NOT_REFUSED);
+  EXPECT_EQ(wait_for_reply(reply).status(), Status());
+}
+
 TEST_F(SnapshotGroupTest, VolumeThatHasNotFollowedTheRevertCannotBeAttached) {
   const pb::SnapshotGroup group = create_detached_group();
   const std::string attach = "volume {name: 'b'} attach_volume {host: 'h'}";
