@@ -77,9 +77,10 @@ def test_clone_that_waits_for_placement_gets_the_rewrapped_key(start_cluster):
         headers = {"Idempotency-Key": "clone", "Bulkhead-Timeout-Ms": "10000"}
         create = ("POST", "/v1/zones/a/volumes", body, headers)
         call = pool.submit(api.send, *create)
-        gauge = 'api_calls_in_flight{bulkhead="allocation",zone="a"}'
-        wait_until(lambda: call.done() or read_metrics(cluster, "api-1")[gauge] > 0,
-                   "the controller has the call")
+        wait_until(lambda: call.done() or any(
+            value for name, value in read_metrics(cluster, "api-1").items()
+            if name.startswith("api_calls_in_flight") and "allocation" in name),
+            "the controller has the call")
         cluster.cli.run("volume", "rewrap", "a/source")
         cluster.resume_processes(*placements)
     wait_until(lambda: api.send(*create).status == 201, "the clone exists", 60)

@@ -29,14 +29,19 @@ def wait_for_relay(cluster, is_relayed):
     wait_until(has_state, f"the volume is healthy with is_relayed={is_relayed}")
 
 
-def test_agent_relays_until_the_link_heals_and_not_with_a_budget_of_zero(start_cluster):
+@pytest.mark.parametrize("has_standby", [True, False])
+def test_agent_relays_until_the_link_heals_and_not_with_a_budget_of_zero(
+        start_cluster, has_standby):
     cluster = start_cluster(netns=True)
+    if not has_standby:
+        cluster.disable_standbys()  # Only then does the count of copied bytes show a re-mirror.
     firewall = create_firewall(cluster)
     volume = cluster.create_volume("volume")
     assert not volume["is_relayed"]
     handle = connect_nbd(cluster.attach_volume("volume"))
     write_range(handle, generate_data(MIB, seed=1))
-    cluster.wait_for_current_standby("volume")
+    if has_standby:
+        cluster.wait_for_current_standby("volume")
     firewall.set_partitioned(cluster.list_processes("server"))
     data = generate_data(16 * MIB)
     write_range(handle, data)
@@ -52,7 +57,10 @@ def test_agent_relays_until_the_link_heals_and_not_with_a_budget_of_zero(start_c
 
     firewall.set_partitioned([])
     wait_for_relay(cluster, False)
-    cluster.wait_for_current_standby("volume")
+    if has_standby:
+        cluster.wait_for_current_standby("volume")
+    else:
+        assert cluster.get_recovery_status()["copied_bytes_total"] == 0
     healed = cluster.get_volume("volume")
     assert {healed["primary"], healed["mirror"]} == {volume["primary"], volume["mirror"]}
     cluster.kill_processes(healed["primary"])

@@ -63,6 +63,8 @@ def test_scenario_violates_no_promise(data_directory, name):
     ("link-flap", "no-standbys"),
     ("isolation-flap", "no-standbys"),
     ("mass-loss", "no-standbys"),
+    ("link-cut", "no-standbys"),
+    ("placement-outage", "no-standbys"),
 ])
 def test_scenario_with_full_copies_violates_no_promise(data_directory, name, variant):
     output_directory = REPOSITORY_ROOT / "results" / f"{name}-small-{variant}"
