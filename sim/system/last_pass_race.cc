@@ -34,9 +34,11 @@ bool LastPassRace::choose_volume(const std::vector<Guest*>& guests) {
   return true;
 }
 
+bool LastPassRace::allows_long_trim() const { return size_ >= kLongTrimRange.length + kFillerSize; }
+
 void LastPassRace::run_race() {
   Random& random = workload_.world.get_random();
-  const bool is_long = size_ >= kLongTrimRange.length + kFillerSize && random.draw_chance(0.7);
+  const bool is_long = allows_long_trim() && random.draw_chance(0.7);
   const bool has_first_write = !is_long && random.draw_chance(0.4);
   const ByteRange range = is_long ? kLongTrimRange : ByteRange{0, kChunkSize};
   spdlog::debug("RACE volume {}: length={} has_first_write={}", pair_id_, range.length,

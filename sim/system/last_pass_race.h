@@ -19,6 +19,7 @@ class LastPassRace {
 
   // Returns false if none of the idle `guests` has a large enough volume with a current standby.
   bool choose_volume(const std::vector<Guest*>& guests);
+  [[nodiscard]] bool allows_long_trim() const;
   // Ends once the standby is current again. A step that times out ends the race without a verdict.
   void run_race();
 

@@ -399,7 +399,7 @@ class Simulation {
     if (zone_.get_options().is_nearly_full || scale_.is_prefilled ||
         faults_.get_damager().has_damaged_share() ||
         std::ranges::any_of(zone_.get_servers(), &ServerHost::is_damaged) ||
-        !random_.draw_chance(kLastPassRaceProbability)) {
+        (scale_.max_created_size <= kMaxIoSize && !random_.draw_chance(kLastPassRaceProbability))) {
       return false;
     }
     LastPassRace race(workload_, [this](absl::FunctionRef<bool()> condition, Duration timeout) {
@@ -410,9 +410,12 @@ class Simulation {
       if (attempt == 5 || is_over()) return false;
       run_for(3s);
     }
-    race.run_race();
-    run_for(1s);  // The check sees only what is durable.
-    check_standbys();
+    // Few runs have a volume that is large enough for a long trim.
+    for (int count = race.allows_long_trim() ? 6 : 1; count > 0 && !is_over(); --count) {
+      race.run_race();
+      run_for(1s);  // The check sees only what is durable.
+      check_standbys();
+    }
     return true;
   }
 
