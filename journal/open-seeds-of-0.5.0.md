@@ -1,7 +1,7 @@
 # Four failed seeds of the final code of 0.5.0
 
 These seeds of the default mix fail at 132b1fcc, among 100,000. Each replays with `bulkhead-sim --replay SEED` in a GCC build, and fails in the same way at 599e6f80.
-They were traced only as far as this entry says.
+Each section says what has become of its seed.
 
 ## A read waits although a standby has its block
 
@@ -18,9 +18,10 @@ The volume stays degraded with the reason `retry_delay`. It has since been [trac
 
 In 50318212 (`lost_write`), etcd is lost repeatedly after a cutover, among power losses and bit rot. The rebuild commits the pair from before that cutover, and the audit of the disks finds that its primary lacks a later write.
 Without that audit, the run continues: the controller replaces that member as unusable within 1.3 s, and the checks `stale_read` and `unstable_read` pass. So no client saw old data in this run.
-It has since been [traced](rebuild-chose-a-removed-primary.md).
+The audit was right nevertheless: one more partition makes a read return old data. That has been [reproduced and fixed](rebuild-chose-a-removed-primary.md).
 
 ## A promotion is expected after the volume has recovered
 
 In 50242681 (`stuck_promotion`), both members are killed, but one restarts and pairs with the standby. The controller rightly refuses the operator's promotion, and the simulator still waits for it.
 It was one of the simulator: a restart that an earlier fault had scheduled brought the member back. The check now ends once a cutover has made the standby a member, and the other checks apply as usual.
+Seed 62001156 of a Clang build of 7526ddb4, which precedes that change, failed in the same way.

@@ -1,6 +1,7 @@
 #include "sim/system/durability_checker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/check.h"
 #include "protocol/membership.pb.h"
@@ -37,6 +38,31 @@ std::optional<Violation> check_readable_blocks(const VolumeModel& model, ByteRan
     }
   }
   return std::nullopt;
+}
+
+std::optional<Violation> check_acknowledged_writes(const VolumeModel& model, ByteRange range,
+                                                   const ReadResult& content) {
+  for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += kSectorSize) {
+    const auto sector = content.data.as_span().subspan(offset - range.offset);
+    if (std::ranges::count(content.bad_blocks, round_down(offset, kBlockSize)) == 0 &&
+        !model.holds_acknowledged_write(offset, sector)) {
+      return Violation{"stale_read", fmt::format("offset {} lacks an acknowledged write", offset)};
+    }
+  }
+  return std::nullopt;
+}
+
+// Whether the member on `server` will not serve before it has met its peer, whose seal a rebuild
+// has lifted. See LiftedSeals.
+bool is_awaiting_source(const Zone& zone, const ServerHost& server, const pb::VolumeRecord& pair) {
+  auto [node_id, peer_id] = get_member_node_ids(pair);
+  if (&zone.get_server(node_id) != &server) std::swap(node_id, peer_id);
+  if (std::ranges::count(pair.lifted_seals().node_ids(), peer_id) == 0) return false;
+  const Shard* shard = server.find_shard(node_id);
+  if (shard == nullptr) return true;
+  const Replica* replica = shard->get_node()->get_replicas().find_replica(PairId(pair.volume_id()));
+  return replica != nullptr &&
+         (replica->get_epoch() < pair.lifted_seals().epoch() || replica->needs_witness());
 }
 
 // Whether the last cutover in the replica's history lost against a failover. An old disk that holds
@@ -317,10 +343,13 @@ void DurabilityChecker::audit_replica(RecoveredDisk& disk, const ServerHost& ser
   if (model.is_reverting()) return;
   const PairId pair_id(record.volume_id());
   const auto stored = disk.read_record(pair_id);
-  if (reinstated_members_.contains({VolumeId(record.volume_id()), server.get_name()}) &&
-      (!stored || stored->is_suspect() || stored->is_stale())) {
-    return;
-  }
+  const bool is_reinstated =
+      reinstated_members_.contains({VolumeId(record.volume_id()), server.get_name()});
+  if (is_reinstated && (!stored || stored->is_suspect() || stored->is_stale())) return;
+  // Its rejoin delivers the unacknowledged writes that the lost pair's reads have returned.
+  const auto check_blocks = is_reinstated && is_awaiting_source(zone_, server, record)
+                                ? check_acknowledged_writes
+                                : check_readable_blocks;
   // etcd lost this cutover before its candidate heard of it, and an old disk may have lost the
   // seal, so the former pair may go on. The audits resume with the config that the rebuild commits.
   if (stored && stored->is_candidate() && stored->completed_epoch() != 0 &&
@@ -333,7 +362,7 @@ void DurabilityChecker::audit_replica(RecoveredDisk& disk, const ServerHost& ser
       may_have_bad_blocks_ || std::ranges::any_of(zone_.get_servers(), &ServerHost::is_damaged);
   for (const ByteRange range : model.list_checked_ranges(get_volume_range(record))) {
     const ReadResult content = read_volume_range(disk, record, range);
-    std::optional<Violation> violation = check_readable_blocks(model, range, content);
+    std::optional<Violation> violation = check_blocks(model, range, content);
     if (!content.bad_blocks.empty() && !may_have_markers) {
       violation = {"bad_block", fmt::format("volume {} offset {}", record.volume_id(),
                                             content.bad_blocks.front())};

@@ -185,6 +185,7 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
   const bool is_new_epoch = config.epoch() > replica.get_epoch();
   const bool was_undersized = replica.is_undersized();
   const std::uint64_t history_id = replica.get_record().history().history_id();
+  TrustTracker::follow_lifted_seals(replica, config);
   replica.adopt_config(config);
   // One member's release says nothing of the other's marks, which a write may have hidden on it.
   if (replica.is_former_member() && config.retained_node_id() != 0) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "common/check.h"
 #include "common/injected_bug.h"
 #include "common/volume_id.h"
@@ -79,6 +81,20 @@ void TrustTracker::record_clean_stop(std::uint64_t incarnation) {
     replica.record_.set_stopped_incarnation(incarnation);
     replicas_.save_record(replica);
   }
+}
+
+void TrustTracker::follow_lifted_seals(Replica& replica, const pb::VolumeConfig& config) {
+  const pb::LiftedSeals& seals = config.lifted_seals();
+  if (!replica.is_member() || replica.get_epoch() >= seals.epoch() ||
+      std::ranges::count(seals.node_ids(), replica.get_peer().node_id()) == 0 ||
+      is_bug_injected("trust_peer_of_lifted_seal")) {
+    return;
+  }
+  replica.has_proof_ = false;
+  // These witnesses rest on that proof.
+  replica.record_.clear_stopped_incarnation();
+  replica.record_.clear_stopped_peer_id();
+  replica.record_.clear_stopped_peer_incarnation();
 }
 
 void TrustTracker::weigh_evidence(Replica& replica, const TrustEvidence& evidence) {

@@ -41,6 +41,8 @@ class TrustTracker {
   // Call after leave_pairs(). See ReplicaRecord.stopped_incarnation.
   void record_clean_stop(std::uint64_t incarnation);
 
+  // Call before `replica` adopts `config`. See LiftedSeals.
+  static void follow_lifted_seals(Replica& replica, const pb::VolumeConfig& config);
   // Applies decide_trust() to a member.
   void weigh_evidence(Replica& replica, const TrustEvidence& evidence);
   // Call before a replica is deleted. The watermark of a copy refutes an old disk without its data.

@@ -129,6 +129,9 @@ add_model_controls(rebuild MACROS HAS_OLD_DISK=1 BUGS TRUST_RESTARTED_MEMBER)
 add_model_controls(rebuild BUGS TRUST_ABSENCE IGNORE_SEALS)
 add_model_controls(rebuild MACROS HAS_EARLY_ACCEPT=1 BUGS DELETE_ON_REMOVAL)
 
+add_model_test(lost_cutover repeated_losses holds)
+add_model_controls(lost_cutover BUGS TRUST_PEER TRUST_SEALED_PEER FORGET_SEALS REPLACE_SEALS)
+
 add_model_test(hints lost_server holds)
 add_model_controls(hints BUGS SKIP_HINTS TRUST_SILENT_MEMBERS TRUST_RESTARTED_MEMBER
                    ACCEPT_SURVIVOR_EARLY KEEP_ATTACHMENT FENCE_ON_ONE_SERVER FENCE_WITH_STOPPED_PEER)

@@ -54,6 +54,8 @@ add_unit_bug_test(trust_uncompared_copy server ComparisonTest.RemirrorComparesAn
 add_unit_bug_test(compare_at_different_sequences server
                   ComparisonTest.WriteThatOnlyThePrimaryHasIsNoConflict)
 add_unit_bug_test(compare_written_blocks server ComparisonTest.WritesDuringTheComparisonAreNoConflicts)
+add_unit_bug_test(trust_peer_of_lifted_seal simulator
+                  LostCutoverTest.RemovedMemberWaitsForASourceThatFailsBeforeTheRejoin)
 add_unit_bug_test(trust_damaged_log server
                   UnverifiedReplicaTest.NeitherServesNorIsCopiedUntilItsPeerReturns)
 add_unit_bug_test(catch_up_reads_trim server CreditTest.CatchUpSendsATrimAsZerosAlsoAfterARestart)

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
+
 #include "common/injected_bug.h"
 #include "common/names.h"
 #include "common/volume_id.h"
@@ -430,6 +433,21 @@ void ZoneRebuilder::make_source_primary(Volume& volume) {
   record.set_mirror_node_id(primary_id);
 }
 
+// It keeps the seals of an earlier rebuild, whose config one member may not have stored yet.
+void ZoneRebuilder::record_lifted_seals(Volume& volume) const {
+  pb::VolumeRecord& record = volume.record;
+  const std::array member_ids{NodeId(record.primary_node_id()), NodeId(record.mirror_node_id())};
+  const auto is_source = [&](NodeId id) { return volume.source_ids.contains(id); };
+  if (std::ranges::none_of(member_ids, is_source)) return;
+  pb::LiftedSeals seals;
+  seals.set_epoch(counter_floor_);
+  for (const NodeId id : member_ids) {
+    if (is_source(id) || std::ranges::count(record.lifted_seals().node_ids(), id) > 0)
+      seals.add_node_ids(id);
+  }
+  *record.mutable_lifted_seals() = std::move(seals);
+}
+
 // Whether the members may create empty replicas of a confirmed pair: it lies beyond its volume's
 // size, or an operator has accepted it although one member never had it and the other is lost.
 bool ZoneRebuilder::is_blank(const Volume& volume) const {
@@ -643,6 +661,7 @@ void ZoneRebuilder::store_volume(VolumeId id, Volume& volume) {
     } else {
       record.clear_has_conflicting_config();
       make_source_primary(volume);
+      record_lifted_seals(volume);
       if (!is_unfinished_clone(volume)) {
         if (!is_blank(volume)) record.set_were_replicas_created(true);
         record.clear_clone_state();

@@ -69,6 +69,7 @@ class ZoneRebuilder {
   [[nodiscard]] bool lacks_replica(const Volume& volume, NodeId id) const;
   void redo_lost_cutover(Volume& volume);
   static void make_source_primary(Volume& volume);
+  void record_lifted_seals(Volume& volume) const;
   [[nodiscard]] bool is_missing(const NodeState& node) const;
   [[nodiscard]] bool has_current_members(const Volume& volume) const;
   [[nodiscard]] bool is_requested(pb::ControlRebuild::Action action, VolumeId id) const;

@@ -36,6 +36,8 @@ void copy_shared_fields(const Source& source, Target& target) {
   if (source.has_limit_ceilings()) *target.mutable_limit_ceilings() = source.limit_ceilings();
   target.clear_placement_rules();
   if (source.has_placement_rules()) *target.mutable_placement_rules() = source.placement_rules();
+  target.clear_lifted_seals();
+  if (source.has_lifted_seals()) *target.mutable_lifted_seals() = source.lifted_seals();
   target.clear_origin();
   if (source.has_origin()) *target.mutable_origin() = source.origin();
   target.clear_attributes();

@@ -24,6 +24,8 @@ void keep_pair_fields(const pb::VolumeRecord& pair, pb::VolumeRecord& record) {
   record.set_were_replicas_created(pair.were_replicas_created());
   record.set_is_unconfirmed(pair.is_unconfirmed());
   *record.mutable_operations() = pair.operations();
+  record.clear_lifted_seals();
+  if (pair.has_lifted_seals()) *record.mutable_lifted_seals() = pair.lifted_seals();
   record.clear_origin();
   if (pair.has_origin()) *record.mutable_origin() = pair.origin();
 

@@ -316,6 +316,23 @@ TEST_F(RebuildTest, SealedMirrorWhoseCandidateIsLostBecomesThePrimary) {
   EXPECT_EQ(get_volume("v").config().primary().node_id(), 2);
 }
 
+TEST_F(RebuildTest, KeepsTheLiftedSealsOfAnEarlierRebuild) {
+  const VolumeId id = create_volume("v");
+  get_node(NodeId(2)).sealed_volume_ids = {id};
+  lose_etcd();
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  world_.run_for(1s);
+  const auto get_seals = [&] { return get_node(NodeId(1)).configs.at(id).lifted_seals(); };
+  EXPECT_THAT(get_seals().node_ids(), testing::ElementsAre(2));
+
+  get_node(NodeId(1)).sealed_volume_ids = std::exchange(get_node(NodeId(2)).sealed_volume_ids, {});
+  lose_etcd();
+  ASSERT_EQ(control_rebuild("ACCEPT"), StatusCode::kOk);
+  world_.run_for(1s);
+  EXPECT_THAT(get_seals().node_ids(), testing::UnorderedElementsAre(1, 2));
+  EXPECT_EQ(get_seals().epoch(), get_volume("v").config().epoch());
+}
+
 TEST_F(RebuildTest, VolumeWithASealedMemberWaitsForAMissingServer) {
   const VolumeId sealed_id = create_volume("sealed");
   create_volume("unsealed");

@@ -32,6 +32,7 @@ int get_field_limit(const FieldDescriptor& field) {
       {"CopyProgress.watermarks", Watermarks::kMaxSpanCount},
       {"CutoverList.cutovers", PairHistory::kMaxCutoverCount},
       {"ErrorMarkers.chunks", 0},
+      {"LiftedSeals.node_ids", 2},
       {"Member.address", kMaxAddressSize},
       {"Member.recovery_address", kMaxAddressSize},
       {"Member.server_name", 64},  // A certificate's common name.
