@@ -11,7 +11,7 @@ namespace bulkhead {
 
 // What the store's smallest limit on a replica's metadata leaves beside the rest of its record.
 // ReplicaRecordTest fails if either part can outgrow its share.
-inline constexpr std::size_t kMaxConfigSize = 3250;
+inline constexpr std::size_t kMaxConfigSize = 3220;
 
 // Every config from another process must pass this before it enters a record. Its labels and its
 // snapshot summary do not count, because no tenant may keep a failover or a fence from being
