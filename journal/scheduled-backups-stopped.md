@@ -11,6 +11,9 @@
 
 A new leader also counted a backup's age from the newest snapshot, so elections suppressed `late`. It now counts from the oldest one if retention has spared more than `keep_count`.
 
+A further tester found that the resumption stopped all later backups if the store refused to delete an expired one. That error now says that the backup is complete, so the schedule reports it and goes on
+(`FailedRetentionIsReportedAndStopsNoLaterBackup`). Another lasting error of one readable snapshot, such as a conflict, still holds up the later ones.
+
 **Rejected.** Storing the base in the volume's catalog costs a commit and two flushes on servers for each backup. Deleting nothing at all while the base is unknown would reach the limit of 250 snapshots during a long outage of the store.
 
 **Cost.** Each election during an outage of backups keeps up to `keep_count` more snapshots until it ends. After an outage, the interrupted snapshot is backed up before the newest.

@@ -6,6 +6,7 @@
 #include "backup/retention.h"
 #include "common/check.h"
 #include "common/names.h"
+#include "common/retention.h"
 #include "common/units.h"
 
 namespace bulkhead::backup {
@@ -159,8 +160,10 @@ class RequestRunner {
       BULKHEAD_ASSIGN_OR_RETURN(schedule, context_.api->call({"GET", request_.schedule_target()}));
       if (schedule.value("revision", "") != request_.schedule_revision())
         return absl::AbortedError("the schedule has changed meanwhile, so its job is repeated");
-      BULKHEAD_RETURN_IF_ERROR(
-          delete_expired_backups(backups, request_.keep_count(), transfer_.thread_count));
+      const Status status =
+          delete_expired_backups(backups, request_.keep_count(), transfer_.thread_count);
+      if (!status.ok())
+        return make_error(status.code(), "{}{}", kRetentionErrorPrefix, get_message(status));
     }
     json results = json::array();
     for (const CreateResult& created : backups) results.push_back(render_created_backup(created));

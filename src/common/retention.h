@@ -7,6 +7,10 @@
 
 namespace bulkhead {
 
+// Begins the error of a schedule's job whose backup needs no repetition.
+inline constexpr char kRetentionErrorPrefix[] =
+    "the backup is complete, but an expired one was not deleted: ";
+
 // A snapshot or a backup that a schedule has made of one volume.
 struct RetainedItem {
   std::string snapshot_name;  // Equal for the volumes of one run.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/retention.h"
+
 namespace bulkhead {
 namespace {
 
@@ -277,7 +279,7 @@ void ScheduleRunner::end_claim(std::uint64_t claim_id, std::string error) {
   const auto claim = claims_.extract(claim_id);
   if (claim.empty()) return;
   Target& target = targets_.at(claim.mapped().key);
-  if (error.empty()) {
+  if (error.empty() || error.find(kRetentionErrorPrefix) != std::string::npos) {
     target.backed_up_name = std::exchange(target.claimed_name, "");
     target.inherited_names.clear();
     target.backup_unix_seconds = claim.mapped().snapshot_unix_seconds;

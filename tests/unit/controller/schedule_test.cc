@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "common/retention.h"
 #include "controller/snapshots/snapshot_rules.h"
 #include "tests/unit/controller/snapshot_zone.h"
 
@@ -406,6 +407,16 @@ TEST_F(ScheduleTest, FailedBackupIsResumedAfterLaterSnapshots) {
   end_claim(claim, "the store is full");
   run_for(200s);
   EXPECT_EQ(poll_backups().new_claims().at(0).snapshot_name(), claim.snapshot_name());
+}
+
+TEST_F(ScheduleTest, FailedRetentionIsReportedAndStopsNoLaterBackup) {
+  create_schedule("keep_count: 1 backup_store: 'main'");
+  run_for(5s);
+  const pb::BackupClaim claim = poll_backups().new_claims().at(0);
+  end_claim(claim, fmt::format("{}denied", kRetentionErrorPrefix).c_str());
+  run_for(200s);
+  EXPECT_THAT(get_schedule().status().error(), HasSubstr("an expired one was not deleted"));
+  EXPECT_NE(poll_backups().new_claims().at(0).snapshot_name(), claim.snapshot_name());
 }
 
 TEST_F(ScheduleTest, BackupOfALostSnapshotYieldsToALaterOne) {
