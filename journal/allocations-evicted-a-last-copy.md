@@ -23,7 +23,7 @@ The simulator found [another flaw](streaming-standby-stayed-a-last-copy.md) in t
 **Cost.** The first eviction in 2 s delays its write by 0.1 s, or its copy by 0.2 s. Standbys leave up to 3% of a shard earlier than before, which placement had not planned for them anyway.
 A disk within a ratio of 1 can now refuse a credit: while it holds a last copy, until a member of that volume returns or an operator promotes or deletes it.
 
-**What remains.** Space that was granted before the members were lost can still lie under the copy, and the store then evicts it after all others.
-That takes a member below feature level 4, the first credit of a member that was created over the standby, or unwritten reservations of more than 3% of the shard.
+**What remains.** Space that was granted before the members were lost [can still lie under the copy](earlier-grants-evict-a-last-copy.md).
+A tester later found [two reservations that bypassed the rule](later-reservation-evicted-a-last-copy.md), and that [the promised moves did not happen](last-copy-stalled-a-writer.md).
 
 **Tests.** `LastCopyTest`.

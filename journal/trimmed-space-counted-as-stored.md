@@ -13,4 +13,6 @@ A shortage that they cover causes no purge.
 
 **Cost.** A copy that needs such rows starts about 2 s later. Each shard visits its replicas once a second.
 
+**What remains.** [Only pairs free trimmed space](only-pairs-free-trimmed-space.md).
+
 **Tests.** `TrimmedSpaceTest`.

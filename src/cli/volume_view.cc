@@ -301,12 +301,14 @@ std::string format_explanation(const json& explanation) {
   }
   if (volume.value("is_waiting_for_disk_space", false)) {
     text += fmt::format(
-        "A write waits for disk space: it needs a new chunk, and {} or {} is full, because it "
-        "has\ntaken over more volumes than their sizes allow. Reads and overwrites go on.\n"
-        "Start the servers that are down, add servers, or delete volumes:\n"
-        "  bulkhead server list --zone {}\n",
+        "A write waits for disk space: it needs a new chunk, and {} or {} is full.\n"
+        "That server holds more volumes than fit, or keeps the last copy of an unavailable "
+        "volume.\nReads and overwrites go on, and placement moves volumes off it if another has "
+        "room.\nStart the servers that are down, add servers, or delete volumes:\n"
+        "  bulkhead server list --zone {}\n"
+        "  bulkhead volume list --zone {} --unhealthy\n",
         format_field(volume, "primary"), format_field(volume, "mirror"),
-        format_field(volume, "zone"));
+        format_field(volume, "zone"), format_field(volume, "zone"));
   }
   if (volume.value("is_waiting_for_snapshot_space", false)) {
     text += fmt::format(

@@ -184,6 +184,7 @@ void ReplicaTable::create_member(const pb::VolumeConfig& config) {
 void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& config) {
   const bool is_new_epoch = config.epoch() > replica.get_epoch();
   const bool was_undersized = replica.is_undersized();
+  const bool was_member = replica.is_member();
   const std::uint64_t history_id = replica.get_record().history().history_id();
   TrustTracker::follow_lifted_seals(replica, config);
   replica.adopt_config(config);
@@ -196,6 +197,7 @@ void ReplicaTable::update_config(Replica& replica, const pb::VolumeConfig& confi
     commit_writes(replica, replica.get_stored().last_sequence);
   }
   save_record(replica);
+  if (is_new_epoch && !was_member && replica.is_member()) space_.release_occupied_credit(replica);
   space_.follow_config(replica);
 
   if (is_new_epoch || !replica.is_intact() || was_undersized || replica.is_undersized()) {

@@ -596,8 +596,10 @@ void SpaceManager::resize_replica(Replica& replica, Eviction eviction) {
   }
 
   const bool was_thin = store_.get_credit(replica.get_id()).has_value();
+  // A member's writes must ask for the added space, because a last copy may lie in it.
   const bool becomes_thin =
-      !is_provisioning_limited_ && (overcommit_ratio_ > 1 || !replica.is_reserved_standby());
+      (has_credits_ && replica.is_member()) ||
+      (!is_provisioning_limited_ && (overcommit_ratio_ > 1 || !replica.is_reserved_standby()));
   Reservation next = replica.get_stored();
   if (becomes_thin && next.is_reserved) next.head_limit = next.get_committed_bytes();
   next.size = size;

@@ -38,6 +38,8 @@ class SpaceManager {
   [[nodiscard]] std::uint64_t compute_reserved_bytes() const;
   // The same, with the whole sizes of overcommitted replicas. It may exceed the capacity.
   [[nodiscard]] std::uint64_t compute_reported_bytes() const;
+  // What last copies store beyond their reservations.
+  [[nodiscard]] std::uint64_t compute_last_copy_row_bytes() const;
   // The physical space that no eviction frees: the rows and credits of members and candidates, and
   // the rows of last copies.
   [[nodiscard]] std::uint64_t compute_committed_bytes() const {
@@ -154,6 +156,9 @@ class SpaceManager {
   void resize_replica(Replica& replica, Eviction eviction);
   // Likewise, after the replica has adopted a config.
   void follow_config(Replica& replica);
+  // Call when a copy has become a member, before it pairs. It gives up the unwritten part of its
+  // reservation if standbys occupy committed space, so that its writes ask for credit.
+  void release_occupied_credit(const Replica& member);
   // Call when space may have become free for missing and undersized members.
   void schedule_allocations();
 
@@ -186,7 +191,6 @@ class SpaceManager {
   [[nodiscard]] std::uint64_t compute_remaining_bytes(std::span<const PairId> ids) const;
   // What a replica stores beyond its committed bytes.
   [[nodiscard]] std::uint64_t get_uncommitted_row_bytes(PairId id) const;
-  [[nodiscard]] std::uint64_t compute_last_copy_row_bytes() const;
   // The sum of compute_reported_bytes() over the disk's shards.
   [[nodiscard]] std::uint64_t compute_disk_provisioned_bytes() const;
   // For the whole disk, as if all caches and standbys were evicted.

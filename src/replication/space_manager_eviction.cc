@@ -87,6 +87,12 @@ bool SpaceManager::make_room_for_rows(std::uint64_t byte_count, std::uint64_t he
   return true;
 }
 
+void SpaceManager::release_occupied_credit(const Replica& member) {
+  if (!has_credits_ || store_.get_physical_free_bytes() >= store_.get_unreserved_row_bytes())
+    return;
+  store_.set_credit(member.get_id(), 0, member.get_stored().is_overcommitted).IgnoreError();
+}
+
 // A message may take several installs into one chunk, and each asks for room for a new one.
 bool SpaceManager::make_room_for_standby() {
   if (file_system_free_bytes_ < kFileSystemStandbyBytes) return false;

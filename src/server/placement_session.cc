@@ -137,7 +137,9 @@ void PlacementSession::send_report(std::uint64_t number) {
   pb::NodeReport& report = *message.mutable_report();
   report.set_number(number);
   SpaceManager& space = replicas_.get_space();
+  // With the rows of last copies, the sizes may no longer fit, and placement then unloads the disk.
   report.set_provisioned_bytes(space.compute_reported_bytes() +
+                               space.compute_last_copy_row_bytes() +
                                space.get_pins().compute_expected_bytes());
   report.set_committed_bytes(space.compute_stored_bytes());
   if (space.has_credits()) {

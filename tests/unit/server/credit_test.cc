@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/server/scripted_zone.h"
@@ -456,6 +457,14 @@ TEST_F(TrimmedSpaceTest, IsFreedForARemirror) {
   EXPECT_TRUE(replicas.get_space().is_awaiting_space());
   world.run_for(3s);
   EXPECT_TRUE(replicas.get_space().retry_without_provisioning_limit(begin_copy));
+}
+
+// A known issue: journal/only-pairs-free-trimmed-space.md.
+TEST_F(TrimmedSpaceTest, IsReportedAsRoomWhileItsVolumeIsDegraded) {
+  kill_server(0);
+  world.run_for(10s);
+  const std::uint64_t room_bytes = servers[1].report.thin_room_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(room_bytes, kThinSize - kMiB), "room_bytes");
 }
 
 class ThinPromotionTest : public CreditTest {

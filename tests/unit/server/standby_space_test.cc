@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/server/scripted_zone.h"
@@ -12,6 +13,9 @@ class StandbySpaceTest : public testing::Test, public ScriptedZone {
  protected:
   static constexpr PairId kOtherId{8};
 
+  StandbySpaceTest() = default;
+  explicit StandbySpaceTest(const Options& options) : ScriptedZone(options) {}
+
   void complete_standby() {
     for (std::uint64_t offset = 0; offset < kVolumeSize; offset += kMiB) {
       ASSERT_TRUE(write_value(volume_, {offset, kMiB}, 'a'));
@@ -21,14 +25,19 @@ class StandbySpaceTest : public testing::Test, public ScriptedZone {
     ASSERT_EQ(get_store().get_stored_bytes(kVolumeId), kVolumeSize);
   }
 
-  void add_other_member(std::uint64_t unprovisioned_bytes = kVolumeSize / 2) {
+  pb::VolumeConfig make_other_config(std::uint64_t unprovisioned_bytes) {
     pb::VolumeConfig other = config;
     other.set_volume_id(kOtherId);
     other.set_size_bytes(get_store().get_nominal_capacity() - unprovisioned_bytes);
     other.mutable_primary()->set_node_id(get_store().get_node_id());
     other.mutable_mirror()->set_node_id(1);
     other.mutable_mirror()->set_address("absent:1");
-    get_replicas().apply_config(other, ReplicaTable::ConfigSource::kController);
+    return other;
+  }
+
+  void add_other_member(std::uint64_t unprovisioned_bytes = kVolumeSize / 2) {
+    get_replicas().apply_config(make_other_config(unprovisioned_bytes),
+                                ReplicaTable::ConfigSource::kController);
     ASSERT_NE(get_store().find_replica(kOtherId), nullptr);
     world.run_for(1s);
   }
@@ -38,6 +47,30 @@ class StandbySpaceTest : public testing::Test, public ScriptedZone {
          offset += kChunkSize) {
       get_store().write(kOtherId, offset, Buffer::copy_from(std::string(kBlockSize, 'b')), {});
     }
+  }
+
+  // Returns whether the member has been written in full.
+  bool write_credited_chunks(Duration timeout) {
+    const Replica& member = *get_replicas().find_replica(kOtherId);
+    pb::CreditRequest request;
+    request.set_needed_bytes(kChunkSize);
+    const Time deadline = servers[2].process->get_time() + timeout;
+    while (get_store().get_head_row_bytes(kOtherId) < member.get_stored().size) {
+      get_replicas().get_space().adjust_credit(member, request);
+      if (get_store().get_credit(kOtherId) != 0) {
+        get_store().write(kOtherId, get_store().get_head_row_bytes(kOtherId),
+                          Buffer::copy_from(std::string(kBlockSize, 'b')), {});
+      } else if (world.run_for(100ms); servers[2].process->get_time() > deadline) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void lose_members() {
+    for (const std::size_t index : {0, 1}) kill_server(index);
+    queried_health = pb::Volume::UNAVAILABLE;
+    world.run_for(5s);
   }
 
   Store& get_store() { return *servers[2].shard->get_store(); }
@@ -244,30 +277,10 @@ class LastCopyTest : public StandbySpaceTest {
     ASSERT_TRUE(find_replica(2)->is_promotable_standby());
     world.run_for(5s);
   }
-
-  // Returns whether the member has been written in full.
-  bool write_credited_chunks(Duration timeout) {
-    const Replica& member = *get_replicas().find_replica(kOtherId);
-    pb::CreditRequest request;
-    request.set_needed_bytes(kChunkSize);
-    const Time deadline = servers[2].process->get_time() + timeout;
-    while (get_store().get_head_row_bytes(kOtherId) < member.get_stored().size) {
-      get_replicas().get_space().adjust_credit(member, request);
-      if (get_store().get_credit(kOtherId) != 0) {
-        get_store().write(kOtherId, get_store().get_head_row_bytes(kOtherId),
-                          Buffer::copy_from(std::string(kBlockSize, 'b')), {});
-      } else if (world.run_for(100ms); servers[2].process->get_time() > deadline) {
-        return false;
-      }
-    }
-    return true;
-  }
 };
 
 TEST_F(LastCopyTest, OutlastsAnotherVolumesWritesUntilAMemberReturns) {
-  for (const std::size_t index : {0, 1}) kill_server(index);
-  queried_health = pb::Volume::UNAVAILABLE;
-  world.run_for(5s);
+  lose_members();
   EXPECT_FALSE(write_credited_chunks(5s));
   ASSERT_NE(find_replica(2), nullptr);
   EXPECT_GT(get_replicas().get_space().get_lacking_credit_bytes(), 0);
@@ -299,6 +312,92 @@ TEST_F(LastCopyTest, MembersAnswerPermitsTheEvictionWithoutAController) {
   EXPECT_TRUE(write_credited_chunks(1s));
   EXPECT_EQ(find_replica(2), nullptr);
   EXPECT_TRUE(find_replica(1)->is_intact());
+}
+
+// Placement moves volumes off a disk that exceeds its limit.
+TEST_F(LastCopyTest, IsReportedAsProvisioned) {
+  const std::uint64_t old_bytes = servers[2].report.provisioned_bytes();
+  lose_members();
+  EXPECT_EQ(servers[2].report.provisioned_bytes(), old_bytes + kVolumeSize);
+}
+
+TEST_F(StandbySpaceTest, LastCopyOutlastsTheWritesOfAResizedMemberThatHadNoCredit) {
+  complete_standby();
+  add_other_member(get_store().get_nominal_capacity() - kMiB);
+  ASSERT_EQ(get_store().get_credit(kOtherId), std::nullopt);
+  lose_members();
+  pb::VolumeConfig resized = make_other_config(/*unprovisioned_bytes=*/kMiB);
+  resized.set_version(resized.version() + 1);
+  get_replicas().apply_config(resized, ReplicaTable::ConfigSource::kController);
+  ASSERT_EQ(get_store().find_replica(kOtherId)->size, resized.size_bytes());
+  EXPECT_FALSE(write_credited_chunks(5s));
+  EXPECT_NE(find_replica(2), nullptr);
+}
+
+TEST_F(StandbySpaceTest, LastCopyOutlastsTheWritesOfAMemberThatAMoveHasAdded) {
+  complete_standby();
+  pb::VolumeConfig moved = make_other_config(/*unprovisioned_bytes=*/kMiB);
+  pb::BeginCopy begin;
+  *begin.mutable_config() = moved;
+  *begin.mutable_config()->mutable_primary() = config.primary();
+  ASSERT_TRUE(get_replicas().prepare_candidate(NodeId(config.primary().node_id()), begin).ok());
+  lose_members();
+  moved.set_version(moved.version() + 1);
+  moved.set_epoch(moved.epoch() + 1);
+  get_replicas().apply_config(moved, ReplicaTable::ConfigSource::kController);
+  ASSERT_TRUE(get_replicas().find_replica(kOtherId)->is_member());
+  EXPECT_FALSE(write_credited_chunks(5s));
+  EXPECT_NE(find_replica(2), nullptr);
+}
+
+// A known issue: journal/earlier-grants-evict-a-last-copy.md.
+TEST_F(StandbySpaceTest, LastCopyOutlastsTheFirstCreditOfAMemberThatWasCreatedOverIt) {
+  constexpr PairId kNewId{9};
+  complete_standby();
+  add_other_member(/*unprovisioned_bytes=*/kVolumeSize);
+  ASSERT_TRUE(write_credited_chunks(5s));
+  pb::VolumeConfig created = make_other_config(get_store().get_nominal_capacity() - kVolumeSize);
+  created.set_volume_id(kNewId);
+  get_replicas().apply_config(created, ReplicaTable::ConfigSource::kController);
+  ASSERT_NE(get_store().find_replica(kNewId), nullptr);
+  lose_members();
+  ASSERT_NE(find_replica(2), nullptr);
+  for (std::uint64_t offset = 0; get_store().get_credit(kNewId) > 0; offset += kChunkSize)
+    get_store().write(kNewId, offset, Buffer::copy_from(std::string(kBlockSize, 'b')), {});
+  const bool has_last_copy = find_replica(2) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_last_copy), "has_last_copy");
+}
+
+class StandbyWithoutCreditsTest : public StandbySpaceTest {
+ protected:
+  StandbyWithoutCreditsTest() : StandbySpaceTest({.feature_level = FeatureLevel::kLevel3}) {}
+};
+
+// A known issue: journal/earlier-grants-evict-a-last-copy.md.
+TEST_F(StandbyWithoutCreditsTest, LastCopyOutlastsTheWritesOfAMember) {
+  complete_standby();
+  add_other_member();
+  lose_members();
+  ASSERT_NE(find_replica(2), nullptr);
+  write_credited_chunks(5s);
+  const bool has_last_copy = find_replica(2) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_last_copy), "has_last_copy");
+}
+
+// A known issue: journal/only-pairs-free-trimmed-space.md.
+TEST_F(StandbySpaceTest, TrimmedRowsOfAStandbyAreFreedForAnotherStandby) {
+  complete_standby();
+  add_other_member(/*unprovisioned_bytes=*/kVolumeSize);
+  volume_.write_zeros({0, kVolumeSize}, [](const Status& status) { EXPECT_TRUE(status.ok()); });
+  world.run_for(5s);
+  fill_other_member();
+  ASSERT_NE(find_replica(2), nullptr);
+  bool has_room = false;
+  for (int attempt = 0; attempt < 10 && !has_room; ++attempt) {
+    has_room = get_replicas().get_space().make_room_for_standby();
+    world.run_for(1s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_room), "has_room");
 }
 
 TEST_F(StandbySpaceTest, CachedCopyOfAnUnavailableVolumeYieldsToNoStandby) {
