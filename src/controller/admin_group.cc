@@ -243,6 +243,11 @@ void AdminService::change_group(const AdminCallPointer& call, bool has_marked_vo
   if (is_revert) {
     if (!group.ok()) return reply_after_confirmation(call, group.status());
     parts = make_revert_parts(request, *group);
+    // No unconfirmed record may be committed, and so none may be marked.
+    for (const pb::ControllerRequest& part : parts) {
+      const pb::VolumeRecord& volume = *zone_.volumes.find(VolumeId(part.volume().volume_id()));
+      if (volume.is_unconfirmed()) return call->send_reply(make_unconfirmed_error(zone_, volume));
+    }
     // A refusal would now leave the marks behind, and no volume can have been written under them.
     const auto is_marked = [this](const pb::ControllerRequest& part) {
       return zone_.volumes.find(VolumeId(part.volume().volume_id()))
