@@ -56,3 +56,24 @@ An operator's choice is a replicated write, so it also reaches the standby, whic
 the wrong data is all that is left, and the two members agree.
 
 **Tests.** `ComparisonTest`, `ConflictTest` and `SnapshotConflictTest`. `tests/integration/test_comparisons.py` lets release 0.5.0 build a wrong standby, and upgrades that zone.
+
+## What a tester then found
+
+An independent tester upgraded pairs that differed, and got wrong data in three ways.
+
+**A wrong source overwrote a right standby.** Members are compared only at feature level 5, but a copy before any cutover. A rolling upgrade moved a volume from its wrong member onto its right standby, and back, and each comparison sent the old data.
+The integration test had hidden that with a budget of 0. A comparison now never replaces a copy's zeros, because the stream's bug left only data where zeros belong. The new pair then has a conflict. Trusting a compared source would not do, since two wrong members agree.
+The cost is that a copy with wrong zeros, which no known bug produces, gets a conflict instead of a correction. The test is `MoveFromAWrongMemberKeepsTheZerosOfTheStandby`.
+
+Still open: a full copy of the wrong member can replace the right one before the comparison, and so can a delta that sends the block for another reason. Nothing is compared with the removed member. The upgrade's steps therefore avoid moves.
+`FullCopyFromAWrongMemberHidesTheDifference` is the expected failure.
+
+**A choice fetched wrong snapshots without end.** The other member deleted one snapshot, and fetched it as a delta from another wrong one. A base must now have no conflict, and be compared if any snapshot has one.
+A conflict that is first found after the choice is recorded, and the other snapshots get their turn before the deletion. Such a fetch starts from the head, and may share less space. The tests are `MultipleSnapshotConflictTest`.
+The command still returns before the fetches have ended.
+
+**Read errors hid a difference.** An unreadable block counted as equal, although nothing had marked it for a repair. A member now finishes its pass, records nothing, and repeats it from the first such chunk, after 5 seconds at first and 11 minutes at most.
+A snapshot starts again. Marking the block instead would have let a repair choose a version silently. A block that stays unreadable keeps the pair uncompared, and its snapshots too, until the scrubber, a read or a write deals with it.
+A copy's comparison still skips such blocks, because a writer may be waiting for it, and the members' comparison follows its cutover. The test is `ReadErrorsOfEitherMemberHideNoDifference`.
+
+Still open: if both members fail to read the same checksums, that looks like a block that both have lost. `ReadErrorsOfBothMembersHideADifference` is the expected failure.

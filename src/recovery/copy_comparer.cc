@@ -66,17 +66,23 @@ void CopyComparer::handle_reply(const pb::ChecksumReply& reply) {
 }
 
 void CopyComparer::finish_page(PairId id) {
-  const auto differences = page_->list_differences(/*includes_conflicts=*/false);
+  auto differences = page_->list_differences(/*includes_conflicts=*/false);
+  std::erase_if(differences, [](const auto& entry) { return entry.second.mask == 0; });
   next_index_ = page_->get_reply().end_index();
   page_.reset();
   for (const auto& [index, difference] : differences) {
-    for (std::uint64_t rest = difference.mask; rest != 0; rest &= rest - 1)
+    // The source may be the replica that has kept zeroed data, so the copy keeps its zeros. A block
+    // that is dirty is sent anyway, and any other becomes a conflict after a cutover.
+    const std::uint64_t resent_mask = difference.mask & ~difference.other_zero_mask;
+    for (std::uint64_t rest = resent_mask; rest != 0; rest &= rest - 1)
       handlers_.resend_range(
           {index * kChunkSize + std::countr_zero(rest) * kBlockSize, kBlockSize});
   }
   if (!differences.empty()) {
-    spdlog::warn("volume {}: a copy differs in {} chunks from offset {} on, which are sent again",
-                 format_volume_id(id), differences.size(), differences.begin()->first * kChunkSize);
+    spdlog::warn(
+        "volume {}: a copy differs in {} chunks from offset {} on, where all but its zeros are "
+        "sent again",
+        format_volume_id(id), differences.size(), differences.begin()->first * kChunkSize);
   }
   handlers_.on_progress();
 }

@@ -9,8 +9,8 @@
 namespace bulkhead {
 
 // Compares a copy that is not known to be right with its source, and has the blocks that differ
-// sent again ("Comparisons" in docs/internals/copies.md). The replica must exist whenever it
-// advances.
+// sent again, unless they are zeros on the copy ("Comparisons" in docs/internals/copies.md). The
+// replica must exist whenever it advances.
 class CopyComparer {
  public:
   struct Handlers {

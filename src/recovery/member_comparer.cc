@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <bit>
 
 #include "common/injected_bug.h"
@@ -16,6 +17,8 @@ constexpr Duration kStepTimeout = std::chrono::seconds(30);
 constexpr Duration kShortRetryDelay = std::chrono::milliseconds(100);
 // For a peer that cannot answer, as while it fetches a snapshot.
 constexpr Duration kLongRetryDelay = std::chrono::seconds(5);
+// The delay before a pass is repeated for unreadable blocks doubles this often, to 11 minutes.
+constexpr int kMaxDelayDoublingCount = 7;
 
 // A relayed pair cannot reach the recovery port.
 bool can_compare(const Replica& replica) { return replica.is_paired() && !replica.is_relayed(); }
@@ -213,10 +216,24 @@ void MemberComparer::finish_page(Replica& replica, Job& job) {
     return schedule_step(id, job, Duration::zero());
   std::vector<std::uint64_t> offsets;
   int zero_count = 0;
+  std::optional<std::uint64_t> undecided_index;
   for (const auto& [index, difference] : job.step->page->list_differences(is_head)) {
     for (std::uint64_t rest = difference.mask; rest != 0; rest &= rest - 1)
       offsets.push_back(index * kChunkSize + std::countr_zero(rest) * kBlockSize);
     zero_count += std::popcount(difference.mask & difference.zero_mask);
+    if (difference.undecided_mask != 0 && !undecided_index) undecided_index = index;
+  }
+  if (undecided_index) {
+    spdlog::warn(
+        "volume {}: the comparison will be repeated, because a member cannot read a block{} in the "
+        "chunk at offset {}",
+        format_volume_id(id), is_head ? "" : fmt::format(" of snapshot {}", job.snapshot_id),
+        *undecided_index * kChunkSize);
+    if (!is_head) {
+      job.snapshot_id = job.snapshot_id + 1;
+      return schedule_step(id, job, kLongRetryDelay);
+    }
+    job.undecided_index = std::min(*undecided_index, job.undecided_index.value_or(kMaxChunkCount));
   }
   if (!offsets.empty()) {
     spdlog::error(
@@ -236,8 +253,15 @@ void MemberComparer::finish_page(Replica& replica, Job& job) {
     job.snapshot_conflict = {start, offsets.back() + kBlockSize - start};
   }
   job.next_index = job.step->page->get_reply().end_index() % kMaxChunkCount;
+  if (job.next_index == 0 && is_head && job.undecided_index) {
+    job.next_index = *job.undecided_index;
+    job.undecided_index.reset();
+    const int doubling_count = std::min(job.repeated_pass_count++, kMaxDelayDoublingCount);
+    return schedule_step(id, job, kLongRetryDelay * (1 << doubling_count));
+  }
   if (job.next_index == 0 && is_head) {
     job.needs_head = false;
+    job.repeated_pass_count = 0;
     replicas_.record_pair_comparison(replica);
   } else if (job.next_index == 0) {
     finish_snapshot(id, job);
@@ -247,11 +271,16 @@ void MemberComparer::finish_page(Replica& replica, Job& job) {
 
 void MemberComparer::finish_snapshot(PairId id, Job& job) {
   SnapshotIndex& index = replicas_.get_snapshots();
-  // It is then fetched from the peer, like any snapshot that a member lacks.
-  if (job.snapshot_conflict && job.choice && job.choice->node_id() != replicas_.get_node_id())
-    return index.delete_snapshot({id, job.snapshot_id});
   pb::HeldSnapshot snapshot = *index.find_snapshot({id, job.snapshot_id});
-  const ByteRange conflict = job.choice ? ByteRange() : job.snapshot_conflict.value_or(ByteRange());
+  const bool is_chosen = job.choice && job.choice->node_id() == replicas_.get_node_id();
+  if (job.snapshot_conflict && job.choice && !is_chosen) {
+    // It is then fetched from the peer, like any snapshot that a member lacks.
+    if (snapshot.conflict_length() != 0) return index.delete_snapshot({id, job.snapshot_id});
+    // A new conflict is recorded, and the other snapshots are compared before its deletion, so that
+    // no fetch takes a wrong one as its base.
+    job.snapshot_id = job.snapshot_id + 1;
+  }
+  const ByteRange conflict = is_chosen ? ByteRange() : job.snapshot_conflict.value_or(ByteRange());
   snapshot.set_is_compared(true);
   snapshot.set_conflict_offset(conflict.offset);
   snapshot.set_conflict_length(conflict.length);

@@ -54,6 +54,9 @@ class MemberComparer {
     SnapshotId snapshot_id;
     std::uint64_t cut_id = 0;
     std::uint64_t next_index = 0;
+    // The first chunk of the head with an undecided block, at which the next pass starts.
+    std::optional<std::uint64_t> undecided_index;
+    int repeated_pass_count = 0;
     std::optional<ByteRange> snapshot_conflict;
     std::optional<pb::ConflictChoice> choice;
     std::uint64_t resolution_offset = 0;

@@ -107,17 +107,29 @@ void PageComparison::verify_next_chunk() {
 
 void PageComparison::verify_chunk(const pb::ChunkChecksums& chunk, const ReadResult& content) {
   Difference& difference = differences_.emplace_back();
+  const auto get_other_checksum = [&](int block_index) {
+    return chunk.checksums().empty() ? storage::kZeroBlock : chunk.checksums(block_index);
+  };
   for (int i = 0; i * kBlockSize < content.data.size(); ++i) {
     const std::string_view block = content.data.as_string_view().substr(i * kBlockSize, kBlockSize);
-    const storage::Checksum checksum =
-        chunk.checksums().empty() ? storage::kZeroBlock : chunk.checksums(i);
+    const storage::Checksum checksum = get_other_checksum(i);
     const bool is_zero = storage::is_all_zeros(block);
     const bool differs = storage::has_data(checksum) ? !storage::verify_block(block, checksum)
                                                      : checksum == storage::kZeroBlock && !is_zero;
     if (differs) difference.mask |= std::uint64_t{1} << i;
     if (is_zero) difference.zero_mask |= std::uint64_t{1} << i;
+    if (checksum == storage::kZeroBlock) difference.other_zero_mask |= std::uint64_t{1} << i;
+    if (checksum == storage::kErrorMarker) difference.undecided_mask |= std::uint64_t{1} << i;
   }
-  difference.mask &= ~to_block_mask(content.bad_blocks);
+  const std::uint64_t bad_mask = to_block_mask(content.bad_blocks);
+  difference.mask &= ~bad_mask;
+  difference.undecided_mask |= bad_mask;
+  // A bad block is decided if its lost content had the other replica's checksum.
+  for (std::size_t i = 0; i < content.lost_checksums.size(); ++i) {
+    const auto block_index = static_cast<int>(content.bad_blocks[i] % kChunkSize / kBlockSize);
+    if (content.lost_checksums[i] == get_other_checksum(block_index))
+      difference.undecided_mask &= ~(std::uint64_t{1} << block_index);
+  }
 }
 
 std::map<std::uint64_t, PageComparison::Difference> PageComparison::list_differences(
@@ -131,15 +143,18 @@ std::map<std::uint64_t, PageComparison::Difference> PageComparison::list_differe
     Difference difference = differences_[i];
     if (includes_conflicts)
       difference.mask |= reply_.chunks(i).conflict_mask() & compute_block_mask(index, range);
+    std::uint64_t omitted_mask = 0;
     for (const BadBlock& block : store_.list_bad_blocks(
              image_.pair_id, range, image_.snapshot_id == 0 ? kChunkSize / kBlockSize : 0)) {
-      difference.mask &= ~compute_block_mask(index, {block.offset, kBlockSize});
+      omitted_mask |= compute_block_mask(index, {block.offset, kBlockSize});
     }
     for (const ByteRange written : written_ranges_) {
       if (written.length != 0 && written.overlaps(range))
-        difference.mask &= ~compute_block_mask(index, written);
+        omitted_mask |= compute_block_mask(index, written);
     }
-    if (difference.mask != 0) differences[index] = difference;
+    difference.mask &= ~omitted_mask;
+    difference.undecided_mask &= ~(omitted_mask | difference.mask);
+    if (difference.mask != 0 || difference.undecided_mask != 0) differences[index] = difference;
   }
   return differences;
 }

@@ -15,7 +15,10 @@ class PageComparison final : public WriteObserver {
   enum class State { kReading, kRequestReady, kAwaitingReply, kVerifying, kFinished, kFailed };
   struct Difference {
     std::uint64_t mask = 0;
-    std::uint64_t zero_mask = 0;  // The blocks of the chunk that are zeros on this replica.
+    std::uint64_t zero_mask = 0;        // The blocks of the chunk that are zeros on this replica.
+    std::uint64_t other_zero_mask = 0;  // Likewise on the other replica.
+    // The blocks that one side could not read, and that may therefore differ.
+    std::uint64_t undecided_mask = 0;
   };
 
   // `request` has the first chunk and the image. Each message has about `message_size` bytes at
@@ -34,7 +37,7 @@ class PageComparison final : public WriteObserver {
 
   [[nodiscard]] State get_state() const { return state_; }
   // These two require kFinished. The differences include the other replica's conflicts if
-  // `includes_conflicts`, and no block that is bad on either side.
+  // `includes_conflicts`. No `mask` has a block that is bad on either side.
   [[nodiscard]] const pb::ChecksumReply& get_reply() const { return reply_; }
   [[nodiscard]] std::map<std::uint64_t, Difference> list_differences(bool includes_conflicts) const;
 

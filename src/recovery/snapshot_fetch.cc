@@ -1,5 +1,8 @@
 #include "recovery/snapshot_fetch.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "common/injected_bug.h"
 #include "recovery/block_digest.h"
 #include "recovery/blocks.h"
@@ -12,6 +15,23 @@ constexpr std::size_t kMaxFetchWindowSize = 16;  // In chunks.
 constexpr std::uint64_t kMaxFetchPageChunkCount = 4096;
 // The holder may be waiting for a grant.
 constexpr Duration kFetchTimeout = std::chrono::seconds(30);
+
+// The snapshots that a fetch may start from, by increasing id. A delta omits the blocks in which
+// the holder's two snapshots are equal, so a base must not differ from the holder's. Beside a
+// conflict, an uncompared snapshot probably does.
+std::vector<const pb::HeldSnapshot*> list_fetch_bases(const SnapshotIndex& index, PairId id) {
+  const SnapshotIndex::Snapshots& snapshots = index.get_snapshots(id);
+  const bool has_conflict = std::ranges::any_of(
+      snapshots, [](const auto& entry) { return entry.second.conflict_length() != 0; });
+  std::vector<const pb::HeldSnapshot*> bases;
+  for (const auto& [snapshot_id, held] : snapshots) {
+    if (!held.is_partial() && !held.is_damaged() && held.conflict_length() == 0 &&
+        (held.is_compared() || !has_conflict)) {
+      bases.push_back(&held);
+    }
+  }
+  return bases;
+}
 
 }  // namespace
 
@@ -38,24 +58,24 @@ SnapshotFetch::SnapshotFetch(FetchContext& context, PairId pair_id, pb::HeldSnap
 // Ids grow with time, so the nearest one differs least. A later one is preferred. Only the holder
 // can tell whether reverts have made another one nearer.
 void SnapshotFetch::choose_base() {
-  for (const auto& [id, held] : context_.index.get_snapshots(image_.pair_id)) {
-    if (held.is_partial() || held.is_damaged()) continue;
-    base_ = held;
-    if (id > image_.snapshot_id) return;
+  for (const pb::HeldSnapshot* held : list_fetch_bases(context_.index, image_.pair_id)) {
+    base_ = *held;
+    if (SnapshotId(held->snapshot_id()) > image_.snapshot_id) return;
   }
 }
 
 void SnapshotFetch::offer_other_bases(pb::CutRequest::List& list) const {
-  for (const auto cut_id : context_.index.list_cut_ids(image_.pair_id, /*includes_damaged=*/false))
-    list.add_other_base_cut_ids(cut_id);
+  for (const pb::HeldSnapshot* held : list_fetch_bases(context_.index, image_.pair_id))
+    list.add_other_base_cut_ids(held->cut_id());
+  std::ranges::sort(*list.mutable_other_base_cut_ids());
   // A former member's current data may be far from this replica's.
   if (!former_member_epoch_) list.add_other_base_cut_ids(0);
 }
 
 bool SnapshotFetch::adopt_base(std::uint64_t cut_id) {
   base_.Clear();
-  for (const auto& [id, held] : context_.index.get_snapshots(image_.pair_id)) {
-    if (held.cut_id() == cut_id && !held.is_damaged()) base_ = held;
+  for (const pb::HeldSnapshot* held : list_fetch_bases(context_.index, image_.pair_id)) {
+    if (held->cut_id() == cut_id) base_ = *held;
   }
   return base_.cut_id() == cut_id;
 }

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "recovery/page_comparison.h"
@@ -78,6 +79,20 @@ class ComparisonZone : public CopyZone {
     set_feature_level(FeatureLevel::kLevel5);
     BULKHEAD_CHECK(wait_for_pair_comparison());
   }
+  // The mirror is wrong, and the disks of `indexes` fail their reads as the comparison begins.
+  void upgrade_with_read_errors(const std::vector<std::size_t>& indexes) {
+    install_old_data(1, {0, kBlockSize});
+    world.run_for(1min);
+    erase_comparisons(0);
+    erase_comparisons(1);
+    for (const std::size_t index : indexes)
+      servers[index].medium->get_options().read_error_probability = 1;
+    set_feature_level(FeatureLevel::kLevel5);
+    world.run_for(2s);
+    for (const std::size_t index : indexes)
+      servers[index].medium->get_options().read_error_probability = 0;
+    BULKHEAD_CHECK(wait_for_pair_comparison());
+  }
   ReplicaTable& get_table(std::size_t index) {
     return servers[index].shard->get_node()->get_replicas();
   }
@@ -121,6 +136,50 @@ TEST_F(ComparisonTest, MoveComparesAnUncomparedCacheFirst) {
   replace_peer(0, 2);
   ASSERT_TRUE(world.run_until([&] { return find_replica(1)->is_cached(); }, 1min));
   EXPECT_LT(replace_peer(0, 1), kChunkSize / 4);
+}
+
+TEST_F(ComparisonTest, MoveFromAWrongMemberKeepsTheZerosOfTheStandby) {
+  ASSERT_TRUE(wait_for_current_standby());
+  clear_grants();
+  install_old_data(0);
+  for (const std::size_t index : {2, 1, 0}) erase_comparisons(index);
+  grant_copy(0, 2, pb::CopyGrant::MOVE, kGiB);
+  ASSERT_TRUE(wait_for_proposal(pb::Proposal::CUTOVER));
+  EXPECT_EQ(read_replica(2)[kWrongBlock.offset], 0);
+  clear_grants();
+  commit_epoch(0, 2, {0, 1, 2, 3});
+  set_feature_level(FeatureLevel::kLevel5);
+  ASSERT_TRUE(wait_for_pair_comparison(0, 2));
+  EXPECT_EQ(count_conflicts(0), 1);
+  EXPECT_EQ(count_conflicts(2), 1);
+}
+
+// A known issue: nothing is compared with the member that a cutover has removed.
+TEST_F(ComparisonTest, FullCopyFromAWrongMemberHidesTheDifference) {
+  install_old_data(0);
+  for (const std::size_t index : {1, 0}) erase_comparisons(index);
+  replace_peer(0, 2);
+  set_feature_level(FeatureLevel::kLevel5);
+  ASSERT_TRUE(wait_for_pair_comparison(0, 2));
+  const std::uint64_t conflict_count = count_conflicts(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(conflict_count, 1), "conflict_count");
+}
+
+TEST(ConflictTest, ReadErrorsOfEitherMemberHideNoDifference) {
+  for (const std::size_t failing_index : {0, 1}) {
+    SCOPED_TRACE(failing_index);
+    ComparisonZone zone(FeatureLevel::kLevel4);
+    zone.upgrade_with_read_errors({failing_index});
+    EXPECT_EQ(zone.count_conflicts(0), 1);
+    EXPECT_EQ(zone.count_conflicts(1), 1);
+  }
+}
+
+// A known issue: an unreadable checksum looks like the error marker of a block that both have lost.
+TEST_F(ComparisonTest, ReadErrorsOfBothMembersHideADifference) {
+  upgrade_with_read_errors({0, 1});
+  const std::uint64_t conflict_count = count_conflicts(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(conflict_count, 1), "conflict_count");
 }
 
 // The old data is a probe: only a comparison would find it.
@@ -232,7 +291,14 @@ TEST_F(ComparisonTest, ZerosMarkersAndBadBlocksAreNoConflicts) {
   ASSERT_TRUE(write_value(*volume, {kMiB, kBlockSize}, 'b'));
   world.run_for(1s);
   corrupt_blocks(0, 'b');
-  upgrade_old_pair();
+  erase_comparisons(0);
+  erase_comparisons(1);
+  set_feature_level(FeatureLevel::kLevel5);
+  world.run_for(10s);
+  EXPECT_EQ(count_conflicts(0) + count_conflicts(1), 0);
+  // The comparison waits for the block that has an error marker on one member only.
+  ASSERT_TRUE(write_value(*volume, {0, kBlockSize}, 'c'));
+  ASSERT_TRUE(wait_for_pair_comparison());
   EXPECT_EQ(count_conflicts(0) + count_conflicts(1), 0);
 }
 
@@ -308,8 +374,13 @@ class SnapshotConflictTest : public ServerSnapshotTest {
 
   void SetUp() override {
     ASSERT_TRUE(write_value(volume_, kSecond, 'a'));
-    create_snapshot(1);
-    const ImageId image(kVolumeId, SnapshotId(1));
+    create_wrong_snapshot(1);
+    set_feature_level(FeatureLevel::kLevel5);
+    world.run_for(5s);
+  }
+  void create_wrong_snapshot(std::uint64_t id) {
+    create_snapshot(id);
+    const ImageId image{kVolumeId, SnapshotId(id)};
     get_store(1).install_blocks(image, kFirst.offset,
                                 {Buffer::copy_from(std::string(kBlockSize, 'x')), {}}, Sequence(1));
     for (const std::size_t index : {0, 1}) {
@@ -317,8 +388,6 @@ class SnapshotConflictTest : public ServerSnapshotTest {
       snapshot.clear_is_compared();
       get_table(index).get_snapshots().update_snapshot(kVolumeId, snapshot);
     }
-    set_feature_level(FeatureLevel::kLevel5);
-    world.run_for(5s);
   }
   ReplicaTable& get_table(std::size_t index) {
     return servers[index].shard->get_node()->get_replicas();
@@ -346,6 +415,35 @@ TEST_F(SnapshotConflictTest, ReadsFailOnBothMembersUntilAnOperatorChooses) {
   choose_member(0);
   publish_plan();
   for (const std::size_t index : {0, 1}) EXPECT_EQ(read_snapshot(index, 1, kFirst), 0);
+}
+
+class MultipleSnapshotConflictTest : public SnapshotConflictTest {
+ protected:
+  void SetUp() override {
+    for (const std::uint64_t id : {1, 2, 3}) create_wrong_snapshot(id);
+    set_feature_level(FeatureLevel::kLevel5);
+    world.run_for(5s);
+  }
+};
+
+// The fetch that follows a choice is started by hand, while the other two conflicts remain.
+TEST_F(MultipleSnapshotConflictTest, FetchUsesNoBaseWithAConflict) {
+  SnapshotIndex& chosen_index = get_table(0).get_snapshots();
+  const ImageId image(kVolumeId, SnapshotId(1));
+  pb::HeldSnapshot snapshot = *chosen_index.find_snapshot(image);
+  snapshot.clear_conflict_length();
+  chosen_index.update_snapshot(kVolumeId, snapshot);
+  get_table(1).get_snapshots().delete_snapshot(image);
+  publish_plan();
+  world.run_for(30s);
+  ASSERT_NE(find_cut_id(1, 1), 0);
+  EXPECT_EQ(read_stored(1, image, kFirst), 0);
+}
+
+TEST_F(MultipleSnapshotConflictTest, ChoiceReplacesEverySnapshot) {
+  choose_member(0);
+  publish_plan();
+  for (const std::uint64_t id : {1, 2, 3}) EXPECT_EQ(read_snapshot(1, id, kFirst), 0);
 }
 
 TEST_F(SnapshotConflictTest, RevertMakesTheMembersCompareTheirHeadsAgain) {
