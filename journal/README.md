@@ -235,6 +235,7 @@ A few of these bugs are still open. The README lists the [known issues](../READM
 - [A cutover undid a takeover, and the client then waited 36 s](cutover-undid-a-takeover.md)
 - [A degraded volume was copied as a move, which its only target refused](degraded-volume-was-copied-as-a-move.md)
 - [A drain released the last copy of a segment](drain-released-a-segments-last-standby.md)
+- [A group's revert marked an unconfirmed volume](group-revert-marked-an-unconfirmed-volume.md)
 - [A listing that had become invalid read as "unchanged"](invalid-listing-read-as-unchanged.md)
 - [A mirror with a hung disk stalled writes for ever](hung-mirror-stalls-writes.md)
 - [A new standby evicted another shard's standby](standby-evicts-standby.md)
@@ -267,6 +268,7 @@ A few of these bugs are still open. The README lists the [known issues](../READM
 - [The confirmation of a resize overtook a cutover](confirmation-overtook-a-cutover.md)
 - [The controller's stand-in ignored the standbys](stand-in-ignored-standbys.md)
 - [The lag of a single write was not reported](single-write-lagged-unreported.md)
+- [The largest record outgrew the smallest replica](largest-record-outgrew-the-smallest-replica.md)
 
 ### Space and purges
 
@@ -286,12 +288,14 @@ A few of these bugs are still open. The README lists the [known issues](../READM
 - [A drain that could not end purged deleted volumes](impossible-drain-purged-deleted-volumes.md)
 - [A drain waited for a deleted volume of its spread group](drain-waits-for-deleted-spread-volume.md)
 - [A fetch without space caused endless re-mirrors](fetch-without-space.md)
+- [A last copy stalled a writer beside empty servers](last-copy-stalled-a-writer.md)
 - [A purge beside a clone freed nothing on a full file system](purge-beside-a-clone-freed-nothing.md)
 - [A purge deleted a kept copy with only a line in a server's log](purge-of-a-kept-copy.md)
 - [A re-mirror waited although moves could make room on a disk with several shards](clearing-ignores-pool.md)
 - [A re-mirror waited for moves while deleted volumes held its space](no-purge-while-making-room.md)
 - [A refused revert kept its space](refused-revert-kept-its-space.md)
 - [A refused volume with segments reserved the zone's free space](refused-segments-kept-reservations.md)
+- [A resize or a move let writes evict a last copy](later-reservation-evicted-a-last-copy.md)
 - [A resize purged a volume for a move that left out the snapshots](purge-for-a-move-without-its-snapshots.md)
 - [A resize purged volumes and was then rolled back](resize-overtakes-its-purges.md)
 - [A restart lost the pin credits of a thin disk, and the server then aborted](restart-lost-pin-credits.md)
@@ -317,9 +321,11 @@ A few of these bugs are still open. The README lists the [known issues](../READM
 - [Moves for snapshot space never ended](moves-for-space-undid-each-other.md)
 - [Moves reserved no space for snapshots, and ignored the domains](moves-reserved-no-snapshot-space.md)
 - [One waiting write blocked requests that needed no space](waiting-write-blocks-others.md)
+- [Only pairs free trimmed space (open)](only-pairs-free-trimmed-space.md)
 - [Placement made no room with volumes above a server's average free space](no-room-was-made-with-average-volumes.md)
 - [Purged origins keep their space (open)](purged-origins-keep-their-space.md)
 - [Requests evicted standbys for space that they did not use](trim-evicted-standbys.md)
+- [Space that was granted earlier can evict a last copy (open)](earlier-grants-evict-a-last-copy.md)
 - [The pool evicted the last copy of an unavailable volume](pool-evicts-last-copy.md)
 - [The pool evicted the standby that was being promoted](pool-evicts-promoted-standby.md)
 - [The retry of a refused copy needed space for its whole delta](retry-pinned-the-whole-delta.md)

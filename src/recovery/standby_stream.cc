@@ -117,10 +117,11 @@ StandbyStream::Entry StandbyStream::pop_entry(std::uint64_t size_limit) {
 
 // The three ways in which a later trim can hide a change. Each has its own control.
 bool StandbyStream::is_omitted_by_bug(const Entry& entry, const std::deque<Entry>& later) const {
-  return is_bug_injected(!entry.data.empty()               ? "omit_trimmed_write"
-                         : entry.range.length > kMaxIoSize ? "omit_repeated_long_trim"
-                                                           : "omit_repeated_trim") &&
-         std::ranges::any_of(later, [&](const Entry& trim) {
+  const bool is_injected = !entry.data.empty() ? is_bug_injected("omit_trimmed_write")
+                           : entry.range.length > kMaxIoSize
+                               ? is_bug_injected("omit_repeated_long_trim")
+                               : is_bug_injected("omit_repeated_trim");
+  return is_injected && std::ranges::any_of(later, [&](const Entry& trim) {
            return trim.data.empty() && trim.sequence <= pass_version_ &&
                   trim.range.offset <= entry.range.offset &&
                   trim.range.get_end() >= entry.range.get_end();

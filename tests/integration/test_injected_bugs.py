@@ -4,8 +4,8 @@ import re
 
 from harness.cli import REPOSITORY_ROOT
 
-# It weakens `naive_recovery`, and has no effect alone.
-MODIFIERS = {"keep_budget"}
+# They change `naive_recovery` and `watermark_passes_omitted`, and are injected only with those.
+MODIFIERS = {"keep_budget", "omit_repeated_trim"}
 
 
 def find_matches(pattern: str, *globs: str) -> set[str]:
