@@ -33,6 +33,7 @@ The standby now also applies the rule for the watermark itself, because a source
 **The simulator.** Random faults rarely fall between the two batches that matter, so `LastPassRace` arranges that in some runs of the default mix. It evicts a standby, hangs its successor's disk during the last pass, and trims
 one range twice, or writes and trims it. At the first batch it overflows the queue or kills a member. `omit_repeated_trim` with `watermark_passes_omitted`, `omit_repeated_long_trim` and `omit_trimmed_write` are the controls of the three rows.
 The third is found by a check of the standby's listing, without an old disk.
+That check first failed a standby that had been copied again from nothing after the trim. Such a copy keeps its trace in its record until the cutover, and the check looked only at the store.
 
 ## Leads
 

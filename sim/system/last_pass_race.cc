@@ -140,7 +140,13 @@ void LastPassRace::interrupt_stream() {
 
 void LastPassRace::check_listing(ByteRange range) {
   const Standby standby = find_standby();
-  if (standby.replica->get_stored().oldest_listable_sequence > written_sequence_) return;
+  // A copy from nothing records the trims that it omits, and its cutover passes that to the store.
+  if (std::max<std::uint64_t>(
+          standby.replica->get_stored().oldest_listable_sequence,
+          standby.replica->get_record().copy_progress().oldest_listable_sequence()) >
+      written_sequence_) {
+    return;
+  }
   const auto page = std::make_shared<std::optional<ChangePage>>();
   standby.shard->get_store()->list_changes(
       pair_id_, written_sequence_, {range.offset, kBlockSize},
