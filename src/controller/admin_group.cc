@@ -246,7 +246,8 @@ void AdminService::change_group(const AdminCallPointer& call, bool has_marked_vo
     // No unconfirmed record may be committed, and so none may be marked.
     for (const pb::ControllerRequest& part : parts) {
       const pb::VolumeRecord& volume = *zone_.volumes.find(VolumeId(part.volume().volume_id()));
-      if (volume.is_unconfirmed()) return call->send_reply(make_unconfirmed_error(zone_, volume));
+      if (const pb::VolumeRecord* pair = find_unconfirmed_pair(zone_.volumes, volume))
+        return call->send_reply(make_unconfirmed_error(zone_, *pair));
     }
     // A refusal would now leave the marks behind, and no volume can have been written under them.
     const auto is_marked = [this](const pb::ControllerRequest& part) {
@@ -259,7 +260,7 @@ void AdminService::change_group(const AdminCallPointer& call, bool has_marked_vo
     }
     Result<std::vector<pb::VolumeRecord>> marked_volumes = plan_group_revert(zone_, *group, parts);
     if (!marked_volumes.ok()) return reply_after_confirmation(call, marked_volumes.status());
-    if (!marked_volumes->empty())
+    if (!marked_volumes->empty() && !is_bug_injected("revert_changing_group"))
       return mark_group_volumes(call, parts.front(), *std::move(marked_volumes));
   } else {
     for (const VolumeId id : *ids) parts.push_back(make_group_part(request, id, group_id, ""));

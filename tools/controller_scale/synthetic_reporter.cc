@@ -59,7 +59,7 @@ void SyntheticReporter::begin_session() {
   if (is_frozen_) return;
   is_first_report_ = true;
   applied_grants_number_ = 0;
-  encoder_->begin_session(/*has_inventory=*/true);
+  encoder_->begin_session(/*is_with_controller=*/false);
   reports_.start();
 }
 
