@@ -260,7 +260,10 @@ void AdminService::change_group(const AdminCallPointer& call, bool has_marked_vo
     }
     Result<std::vector<pb::VolumeRecord>> marked_volumes = plan_group_revert(zone_, *group, parts);
     if (!marked_volumes.ok()) return reply_after_confirmation(call, marked_volumes.status());
-    if (!marked_volumes->empty() && !is_bug_injected("revert_changing_group"))
+    // The marks would hide either bug from its control.
+    if (is_bug_injected("revert_changing_group") || is_bug_injected("revert_first_volume"))
+      marked_volumes->clear();
+    if (!marked_volumes->empty())
       return mark_group_volumes(call, parts.front(), *std::move(marked_volumes));
   } else {
     for (const VolumeId id : *ids) parts.push_back(make_group_part(request, id, group_id, ""));

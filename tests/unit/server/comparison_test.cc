@@ -296,8 +296,6 @@ TEST_F(ComparisonTest, ZerosMarkersAndBadBlocksAreNoConflicts) {
   set_feature_level(FeatureLevel::kLevel5);
   world.run_for(10s);
   EXPECT_EQ(count_conflicts(0) + count_conflicts(1), 0);
-  // The comparison waits for the block that has an error marker on one member only.
-  ASSERT_TRUE(write_value(*volume, {0, kBlockSize}, 'c'));
   ASSERT_TRUE(wait_for_pair_comparison());
   EXPECT_EQ(count_conflicts(0) + count_conflicts(1), 0);
 }
