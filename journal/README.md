@@ -243,6 +243,7 @@ A few of these bugs are still open. The README lists the [known issues](../READM
 - [A promotion never completed](promotion-never-completed.md)
 - [A re-mirror restarted without end after a cancelled resize](remirror-after-a-cancelled-resize.md)
 - [A restart evicted a volume's last standby](last-standby-evicted-without-evidence.md)
+- [A scenario's control filled the zone with kept copies](control-fills-the-zone-with-kept-copies.md)
 - [A server that lost only its peers, or only the controller, kept its copies](partial-cuts-replaced-nothing.md)
 - [A server that reached no controller stayed the target of a re-mirror](unregistered-target-held-a-re-mirror.md)
 - [A server with a hung disk ignored SIGTERM](hung-disk-ignored-sigterm.md)

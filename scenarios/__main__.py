@@ -31,6 +31,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--fit-streams", action="store_true", default=None, dest="fits_streams",
                         help="in domain-loss, a shorter outage and a lower load, at which the "
                              "copy limit can keep the standbys current")
+    parser.add_argument("--races", type=int, dest="race_count", metavar="COUNT",
+                        help="in placement-outage, replaces the size's number of races")
     parser.add_argument("--variant", help="; ".join(dict.fromkeys(
         f"{'' if variant in Scenario.variants else name + ' '}{variant}: {description}"
         for name, scenario in SCENARIOS.items()
@@ -53,6 +55,9 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--written applies only to domain-loss, and is above 0 and at most 1")
     if arguments.fits_streams and arguments.name != "domain-loss":
         parser.error("--fit-streams applies only to domain-loss")
+    if arguments.race_count is not None and (
+            arguments.name != "placement-outage" or arguments.race_count < 1):
+        parser.error("--races applies only to placement-outage, and is at least 1")
     if os.geteuid() != 0:
         parser.error("network namespaces and nftables need root; run the command with sudo")
     return arguments
@@ -65,8 +70,9 @@ def main() -> int:
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)
 
-    overrides = {name: value
-                 for name in ("iops", "time_scale", "written_fraction", "variant", "fits_streams")
+    override_names = (
+        "iops", "time_scale", "written_fraction", "variant", "fits_streams", "race_count")
+    overrides = {name: value for name in override_names
                  if (value := getattr(arguments, name)) is not None}
     # A scenario may derive other parameters from the overrides, but does not replace them.
     parameters = replace(SCENARIOS[arguments.name].adjust_parameters(

@@ -96,6 +96,10 @@ def test_injected_bug_fails_its_check(data_directory, tmp_path, name, bugs, expe
     options = [f"--inject-bug={bug}" for bug in bugs.split()]
     if name in CONTROLS_OF_FULL_COPIES:
         options.append("--variant=no-standbys")
+    if name == "placement-outage":
+        # Servers keep the former member of a volume whose members differ. After about 50 races,
+        # those copies fill the zone, and each further race waits for space.
+        options.append("--races=20")
     exit_code, violated, missed = run_scenario(name, data_directory, tmp_path, *options)
     assert exit_code == 1
     for prefix in expected_prefixes:
