@@ -404,6 +404,7 @@ A few of these bugs are still open. The README lists the [known issues](../READM
 - [64 MiB of waiting writes hold up their NBD connection](waiting-writes-fill-their-connection.md)
 - [A client stayed on a very slow path to its primary](client-stays-on-a-slow-path.md)
 - [A CSI clone continued the pending request of another size](csi-clone-continued-another-request.md)
+- [A CSI test failed when it recreated a volume in a spread group](csi-create-after-a-purge-in-a-spread-group.md)
 - [A detach missed the pin of a ublk device](ublk-detach-missed-a-pin.md)
 - [A large NBD request on a healthy volume waited for stalled volumes](large-request-waits-for-stalled-volumes.md)
 - [A new NBD connection got the old size after a resize](handshake-states-old-size.md)

@@ -11,7 +11,7 @@ member as evidence. Those copies filled the zone, so the races waited for space,
 
 | Races requested | Races that overlapped | Time of the races, s | Volumes with different replicas |
 |---|---|---|---|
-| 100 | 49, 63, not recorded | 131, 151, 238 | 24, 38, not recorded |
+| 100 | 49, 63, 52 | 131, 151, 235 | 24, 38, 28 |
 | 20 | 20, 20, 20 | 4.0, 4.1, 4.2 | 49, 27, 39 |
 
 Each figure is one run on a loaded machine.

@@ -188,7 +188,9 @@ def test_create_applies_the_class_and_the_topology_and_is_idempotent(driver):
     for _ in range(2):
         controller.call("DeleteVolume", volume_id=volume["volume_id"])
     fields["accessibility_requirements"]["preferred"] = make_topology("b")
-    assert controller.call("CreateVolume", **fields)["volume"]["volume_id"] != volume["volume_id"]
+    # Placement counts the purged volume in its spread group until kInventoryTimeout at the latest.
+    recreated = controller.call_until_done("CreateVolume", **fields)["volume"]
+    assert recreated["volume_id"] != volume["volume_id"]
 
     driver.cli.run("volume", "create", "by-hand", "--zone", "a", "--size", 32 * MIB)
     assert controller.get_code("CreateVolume", **make_create_fields("by-hand")) == "ALREADY_EXISTS"
