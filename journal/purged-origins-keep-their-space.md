@@ -12,4 +12,4 @@
 
 **Bound and remedy.** A chain has at most 16 clones, so a volume holds at most 17 times its size. Moving both of its replicas frees the space.
 
-**Test.** `known_issues/test_purged_origins.py` is a strict expected failure.
+**Test.** `known_issues/test_purged_origins.py` is a strict expected failure. It waits until both servers report the clone, because it once passed on an older report.
